@@ -7,13 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/resp"
 )
-
-var blockingTemplates = []string{
-	"BLPOP list list? 0.01", "BRPOP list list? 1", "BLMPOP 0 2 list list side atmost?", "BLMOVE list list side side 0", "BRPOPLPUSH list list .5",
-	"BZPOPMIN zset zset? 0", "BZPOPMAX zset 1e1", "BZMPOP 1 zsets extreme atmost?", "XREAD atmost? BLOCK 10 STREAMS stream stream cursor cursor",
-}
 
 // In a transaction Redis too makes just one try. The look for the same command must foretell what that finds.
 func TestSameBlockingCommandsAsRedis(t *testing.T) {
@@ -22,17 +18,17 @@ func TestSameBlockingCommandsAsRedis(t *testing.T) {
 	g.now = time.Now().UnixMilli()
 	twins, w := []wireTwin{newWireTwin(g, socket, 2), newWireTwin(g, socket, 3)}, newWorkload(1, g)
 	fillers := []string{"RPUSH list member", "ZADD zset score member", "XADD stream newid member member", "SET {t}a x", "DEL any", "SADD {t}s1 a"}
-	odd := append(slices.Clone(oddArguments), "-0.0001", "-0.5", "-inf", "0x10", "1e15", "1e16", "BLOCK", "LEFT", "$", ">")
+	odd := append(slices.Clone(kvtest.OddArguments), "-0.0001", "-0.5", "-inf", "0x10", "1e15", "1e16", "BLOCK", "LEFT", "$", ">")
 	for step := range 10_000 {
-		c, words := twins[step%2], w.expand(w.pick(blockingTemplates))
-		c.same(w.expand(w.pick(fillers))...)
+		c, words := twins[step%2], w.Expand(w.Pick(kvtest.BlockingTemplates))
+		c.same(w.Expand(w.Pick(fillers))...)
 		switch i := 1 + w.IntN(len(words)-1); w.IntN(8) {
 		case 0:
 			words = slices.Delete(words, i, i+1)
 		case 1:
 			words = slices.Insert(words, i, words[i])
 		case 2, 3:
-			words[i] = w.pick(odd)
+			words[i] = w.Pick(odd)
 		}
 		try, refusal := Prepare(toArgs(words...))
 		if refusal != nil {

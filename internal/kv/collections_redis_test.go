@@ -16,6 +16,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -204,13 +205,13 @@ func compareCollections(t *testing.T, large bool) {
 	g := newGroup(t)
 	g.now = time.Now().UnixMilli()
 	twins, w := []wireTwin{newWireTwin(g, socket, 2), newWireTwin(g, socket, 3)}, newWorkload(1, g)
-	w.largeCollections, w.lifetime = large, func() int64 { return 24 * time.Hour.Milliseconds() }
+	w.LargeCollections, w.Lifetime = large, func() int64 { return 24 * time.Hour.Milliseconds() }
 	steps := map[bool]int{false: 20_000, true: 6000}[large]
 	if os.Getenv("HOLDFAST_FULL") == "1" {
 		steps *= 20
 	}
 	for step := range steps {
-		c, other, words := twins[step%2], twins[1-step%2], w.collectionCommand()
+		c, other, words := twins[step%2], twins[1-step%2], w.CollectionCommand()
 		exact := !isUnordered(words) && !strings.Contains(words[0], "RAND") && !strings.HasSuffix(words[0], "SCAN") && words[0] != "SPOP" &&
 			!slices.Contains(words, "DB") && !slices.Contains(words, fmt.Sprint(math.MinInt64))
 		req, refusal := Prepare(toArgs(words...))
@@ -219,7 +220,7 @@ func compareCollections(t *testing.T, large bool) {
 		case w.IntN(10) == 0 && nests:
 			c.same("MULTI")
 			c.same(words...)
-			c.same(w.expand("ZCARD zset")...)
+			c.same(w.Expand("ZCARD zset")...)
 			c.same("EXEC")
 		case w.IntN(8) == 0 && nests:
 			// A script sees each reply in a protocol of its own choice.
@@ -229,7 +230,7 @@ func compareCollections(t *testing.T, large bool) {
 			}
 			c.same(append([]string{"EVAL", fmt.Sprintf("redis.setresp(%d) return {redis.pcall(unpack(ARGV))}", protocol), "1", "{t}a"}, words...)...)
 		case w.IntN(4) == 0: // a command must touch just the keys that it does in Redis
-			other.same("WATCH", w.pick(slices.DeleteFunc(append(slices.Clone(words), "{t}a"), func(word string) bool { return !strings.HasPrefix(word, "{t}") })))
+			other.same("WATCH", w.Pick(slices.DeleteFunc(append(slices.Clone(words), "{t}a"), func(word string) bool { return !strings.HasPrefix(word, "{t}") })))
 			c.same(words...)
 			other.same("MULTI")
 			if other.same("TYPE", "{t}a"); !bytes.Equal(other.askOurs([]string{"EXEC"}), other.theirs([]string{"EXEC"})) {
@@ -239,10 +240,10 @@ func compareCollections(t *testing.T, large bool) {
 			c.same(words...)
 		}
 		for i := 0; large && step%500 == 0 && i < 250; i++ { // other commands add only one entry each
-			c.same(w.expand("XADD {t}x1 newid member member")...)
+			c.same(w.Expand("XADD {t}x1 newid member member")...)
 		}
 		if step%50 == 0 {
-			c.same("PERSIST", w.pick(collectionKeys))
+			c.same("PERSIST", w.Pick(kvtest.CollectionKeys))
 			c.same("DBSIZE")
 			g.settle()
 			g.checkInvariants()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 )
 
 type entry struct {
@@ -14,7 +16,7 @@ type entry struct {
 }
 
 // randomLog runs a log on g, which is never saved or reopened, and returns it with its results.
-func randomLog(g *group, w *workload, length int) (log []entry) {
+func randomLog(g *group, w *kvtest.Workload, length int) (log []entry) {
 	var sent []Request
 	var current *entry
 	run := func(req Request) []byte {
@@ -40,13 +42,13 @@ func randomLog(g *group, w *workload, length int) (log []entry) {
 			case n < 20 && len(sent) > 0:
 				run(sent[len(sent)-1-w.IntN(1+w.IntN(len(sent)))])
 			case n < 50:
-				c.do(append([]string{"ONCE", clientID(g.now+w.Int64N(140_000)-70_000, w.Uint32())}, w.command()...))
+				c.do(append([]string{"ONCE", clientID(g.now+w.Int64N(140_000)-70_000, w.Uint32())}, w.Command()...))
 			case n < 60:
-				c.do(w.expand(w.pick([]string{"WATCH key", "MULTI", "EXEC", "EXEC", "DBSIZE", "SCAN 0 count?", "PTTL key"})))
+				c.do(w.Expand(w.Pick([]string{"WATCH key", "MULTI", "EXEC", "EXEC", "DBSIZE", "SCAN 0 count?", "PTTL key"})))
 			case n == 60 && w.IntN(5) == 0:
 				c.do([]string{"FLUSHALL"})
 			default:
-				c.do(w.command())
+				c.do(w.Command())
 			}
 		}
 		current.sweepDue = g.machine.SweepDue()
@@ -69,10 +71,10 @@ func TestReplicasAgreeWhereverTheyRestart(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			leader, follower := newGroup(t), newGroup(t)
 			w := newWorkload(seed, leader)
-			w.largeHashes = seed%2 == 1
+			w.LargeHashes = seed%2 == 1
 			saved, savedNext := leader.store.Clone(), 0
-			w.collections = seed >= 10
-			w.largeCollections = w.collections && w.largeHashes
+			w.Collections = seed >= 10
+			w.LargeCollections = w.Collections && w.LargeHashes
 			log := randomLog(leader, w, 2000)
 			for next := 0; next < len(log); {
 				follower.replay(log[next])
@@ -84,7 +86,7 @@ func TestReplicasAgreeWhereverTheyRestart(t *testing.T) {
 					follower.open(saved.Clone())
 					next = savedNext
 				case n < 20: // reads outside the log must leave no trace
-					req := mustPrepare(t, w.expand(w.pick([]string{"MGET key key", "ZRANDMEMBER zset 2", "SCARD key"}))...)
+					req := mustPrepare(t, w.Expand(w.Pick([]string{"MGET key key", "ZRANDMEMBER zset 2", "SCARD key"}))...)
 					_, err := follower.machine.Read(log[next-1].time+w.Int64N(5000), 0, &req)
 					follower.check(err)
 				}

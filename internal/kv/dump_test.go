@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/kv/rdb"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -17,15 +18,15 @@ func (g *group) asker() asker {
 }
 
 // someValue makes the key "from". Its sizes and elements reach each of Redis's forms.
-func someValue(w *workload) []string {
-	words := []string{w.pick([]string{"SET", "HSET", "RPUSH", "SADD", "ZADD"}), "from"}
+func someValue(w *kvtest.Workload) []string {
+	words := []string{w.Pick([]string{"SET", "HSET", "RPUSH", "SADD", "ZADD"}), "from"}
 	count, styles := 1+w.IntN([]int{3, 100, 700}[w.IntN(3)]), 1+w.IntN(4)
 	element := func() string {
 		switch w.IntN(styles) {
 		case 0:
 			return fmt.Sprint(int64(w.Uint64()) >> w.IntN(64))
 		case 1:
-			return w.pick([]string{"", "007", "-0", "1.5", "a\r\n\x00\xff"})
+			return w.Pick([]string{"", "007", "-0", "1.5", "a\r\n\x00\xff"})
 		case 2:
 			return fmt.Sprintf("%x", w.Uint64())
 		}
@@ -38,7 +39,7 @@ func someValue(w *workload) []string {
 		case "HSET":
 			words = append(words, element())
 		case "ZADD":
-			words = append(words, w.pick([]string{"inf", "-inf", "0", "-7", "3471579339700058", "1e300", fmt.Sprint(w.NormFloat64())}))
+			words = append(words, w.Pick([]string{"inf", "-inf", "0", "-7", "3471579339700058", "1e300", fmt.Sprint(w.NormFloat64())}))
 		}
 		words = append(words, element())
 	}

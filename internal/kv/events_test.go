@@ -137,9 +137,9 @@ func TestSameEventsAsRedis(t *testing.T) {
 	hearUntilPong("PSUBSCRIBE", "*")
 	g.now = time.Now().UnixMilli()
 	w, compared := newWorkload(1, g), 0
-	w.collections, w.lifetime = true, func() int64 { return (1 + w.Int64N(1e6)) * time.Hour.Milliseconds() }
+	w.Collections, w.Lifetime = true, func() int64 { return (1 + w.Int64N(1e6)) * time.Hour.Milliseconds() }
 	for range 15_000 {
-		words := w.command()
+		words := w.Command()
 		if known := redis([]string{"EVAL", "return #redis.call('COMMAND', 'INFO', ARGV[1])[1]", "0", words[0]}); known.Kind != resp.Integer || words[0] == "SPOP" || slices.Contains(words, "IFEQ") || slices.Contains(words, "IFNE") {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -30,16 +31,16 @@ var templatesOfGroupsAndFields = []string{
 var extremeArguments = append([]string{
 	"4294967296", "2147483647", "-9223372036854775807", "4611686018427387904", "-4611686018427387903", "18446744073709551615", "281474976710655",
 	"18446744073709551615-18446744073709551615", "(0-0", "1e308", "-inf", "1048575", strings.Repeat("9", 5000),
-}, oddArguments...)
+}, kvtest.OddArguments...)
 
 // extremeCommand has any argument at an extreme, and may be run by a script.
-func (w *workload) extremeCommand() []string {
-	words := w.command()
+func extremeCommand(w *kvtest.Workload) []string {
+	words := w.Command()
 	if w.IntN(3) == 0 {
-		words = w.expand(w.pick(templatesOfGroupsAndFields))
+		words = w.Expand(w.Pick(templatesOfGroupsAndFields))
 	}
 	for len(words) > 2 && w.IntN(3) == 0 {
-		words[2+w.IntN(len(words)-2)] = w.pick(extremeArguments)
+		words[2+w.IntN(len(words)-2)] = w.Pick(extremeArguments)
 	}
 	if w.IntN(8) == 0 {
 		return append([]string{"EVAL", "redis.pcall(unpack(ARGV)) return redis.pcall(unpack(ARGV))", "1", "{t}"}, words...)
@@ -56,14 +57,14 @@ func FuzzEntries(f *testing.F) {
 		g := newGroupAt(t, level.Fourth+level.Level(seed%3))
 		g.seedCollections()
 		w, words := newWorkload(seed, g), []string(nil)
-		w.largeHashes, w.collections, w.largeCollections = true, true, true
+		w.LargeHashes, w.Collections, w.LargeCollections = true, true, true
 		defer func() {
 			if cause := recover(); cause != nil || t.Failed() {
 				t.Fatalf("%.50q: %v\n%s", words, cause, debug.Stack())
 			}
 		}()
 		for range 1500 {
-			words, g.now = w.extremeCommand(), g.now+w.Int64N(20)
+			words, g.now = extremeCommand(w), g.now+w.Int64N(20)
 			req, refusal := Prepare(toArgs(words...))
 			if refusal != nil {
 				continue

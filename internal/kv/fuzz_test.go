@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -32,8 +33,8 @@ func (g *group) records() (records []pair) {
 
 func seedScripts(f *testing.F) (scripts []string) {
 	w := newWorkload(1, newGroup(f))
-	for _, template := range slices.Concat(timeTemplates, templates, collectionTemplates) {
-		scripts = append(scripts, strings.Join(w.expand(template), " "))
+	for _, template := range slices.Concat(kvtest.TimeTemplates, kvtest.Templates, kvtest.CollectionTemplates) {
+		scripts = append(scripts, strings.Join(w.Expand(template), " "))
 	}
 	return append(scripts, "SCAN 0 MATCH *[a-c] TYPE hash", "FLUSHALL;DBSIZE",
 		"WATCH {t}b;MULTI;ONCE "+clientID(testStart, 1)+" INCR {t}b;PING;EXEC")

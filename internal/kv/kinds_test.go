@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 )
 
 const kindTrial keyspace.Kind = 50
@@ -42,8 +43,8 @@ func TestAThirdKindIsNeitherAStringNorAHash(t *testing.T) {
 	addTrialKind(t)
 	w := newWorkload(1, newGroup(t))
 	for range 3000 {
-		words, trial, known := w.command(), newGroup(t), newGroup(t)
-		for _, key := range workloadKeys {
+		words, trial, known := w.Command(), newGroup(t), newGroup(t)
+		for _, key := range kvtest.Keys {
 			trial.want("1", "TADD", "1", key, "x")
 			if words[0][0] == 'H' {
 				known.want("OK", "SET", key, "x")

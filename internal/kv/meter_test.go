@@ -170,7 +170,7 @@ func TestWorkIsCountedAlikeAfterARestart(t *testing.T) {
 	for range 3000 {
 		warm.now += w.Int64N(20)
 		cold.now = warm.now
-		req, refusal := Prepare(toArgs(append([]string{"ONCE", clientID(warm.now-w.Int64N(50), w.Uint32N(8))}, w.command()...)...))
+		req, refusal := Prepare(toArgs(append([]string{"ONCE", clientID(warm.now-w.Int64N(50), w.Uint32N(8))}, w.Command()...)...))
 		if refusal != nil {
 			continue
 		}

@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 )
 
 // shuttle moves a slot there and back for ever, by steps that are lost, repeated and late.
 type shuttle struct {
 	*handover
-	w        *workload
+	w        *kvtest.Workload
 	sent     []func()
 	finished int
 }
@@ -95,7 +96,7 @@ func TestAMovingSlotAnswersAsOneThatStays(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			model := newGroup(t)
 			s := &shuttle{handover: newHandover(t), w: newWorkload(seed, model)}
-			s.w.largeHashes, s.w.collections, s.w.largeCollections = seed%2 == 1, seed >= 4, seed >= 6
+			s.w.LargeHashes, s.w.Collections, s.w.LargeCollections = seed%2 == 1, seed >= 4, seed >= 6
 			var writes []Request
 			for range 3000 {
 				model.now += s.w.Int64N(200)
@@ -127,7 +128,7 @@ func (g *group) replyTo(req Request) []byte {
 
 func (s *shuttle) request(model *group, earlier []Request) Request {
 	for {
-		words := s.w.command()
+		words := s.w.Command()
 		switch n := s.w.IntN(300); {
 		case n < 30 && len(earlier) > 0:
 			if req := earlier[len(earlier)-1-s.w.IntN(1+s.w.IntN(len(earlier)))]; !req.IsFlush() {

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -68,8 +69,8 @@ var newerFamilies = []newerFamily{
 	}},
 }
 
-func (f newerFamily) draw(w *workload, place [3]float64) (words []string) {
-	for _, word := range strings.Fields(w.pick(f.templates)) {
+func (f newerFamily) draw(w *kvtest.Workload, place [3]float64) (words []string) {
+	for _, word := range strings.Fields(w.Pick(f.templates)) {
 		switch choices := newerWords[word]; {
 		case word == "RESTART" && w.IntN(4) == 0:
 			return []string{"DEL", "{t}x"}
@@ -80,9 +81,9 @@ func (f newerFamily) draw(w *workload, place [3]float64) (words []string) {
 		case word == "NAME":
 			words = append(words, fmt.Sprint(w.IntN(30)))
 		case word == "F" || word == "V":
-			words = append(words, w.pick(choices))
+			words = append(words, w.Pick(choices))
 		case choices != nil:
-			words = append(words, strings.Fields(w.pick(choices))...)
+			words = append(words, strings.Fields(w.Pick(choices))...)
 		default:
 			words = append(words, word)
 		}

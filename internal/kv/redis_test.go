@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -87,7 +88,7 @@ type twin struct {
 	ours        *connection
 	theirs      func(words []string) resp.Reply
 	history     *[]string
-	largeHashes bool
+	LargeHashes bool
 }
 
 func (c twin) ask(words ...string) (ours, theirs resp.Reply) {
@@ -109,7 +110,7 @@ func (c twin) same(words ...string) {
 		return // Redis's own sums depend on the processor
 	}
 	// The thousands of digits that HINCRBYFLOAT can give also make a hash large.
-	large := func() bool { return c.largeHashes || c.count(keyspace.SpaceMember) > 0 }
+	large := func() bool { return c.LargeHashes || c.count(keyspace.SpaceMember) > 0 }
 	wasLarge := large()
 	if wasLarge && words[0] == "HSCAN" {
 		return // only whole runs of pages can be compared
@@ -183,56 +184,56 @@ func (c twin) expireNow(key string) {
 	c.settle()
 }
 
-func (c twin) transaction(w *workload, other twin) {
+func (c twin) transaction(w *kvtest.Workload, other twin) {
 	for range w.IntN(3) {
-		c.same(w.expand("WATCH key key?")...)
+		c.same(w.Expand("WATCH key key?")...)
 	}
 	for range w.IntN(4) {
-		other.same(w.command()...)
+		other.same(w.Command()...)
 	}
 	if w.IntN(20) == 0 {
-		other.expireNow(w.pick(workloadKeys))
+		other.expireNow(w.Pick(kvtest.Keys))
 	}
 	c.same("MULTI")
 	for range w.IntN(5) {
-		c.same(w.command()...)
+		c.same(w.Command()...)
 	}
 	if w.IntN(10) == 0 {
-		c.same(w.pick([]string{"PING", "GET"}))
+		c.same(w.Pick([]string{"PING", "GET"}))
 	}
-	c.same(w.pick([]string{"EXEC", "EXEC", "EXEC", "DISCARD"}))
+	c.same(w.Pick([]string{"EXEC", "EXEC", "EXEC", "DISCARD"}))
 }
 
 func TestSameRepliesAsRedis(t *testing.T) { compareWithRedis(t, false) }
 
 func TestSameRepliesAsRedisWithLargeHashes(t *testing.T) { compareWithRedis(t, true) }
 
-func compareWithRedis(t *testing.T, largeHashes bool) {
+func compareWithRedis(t *testing.T, LargeHashes bool) {
 	dial, g, history := startRedis(t), newGroup(t), new([]string)
 	g.now = time.Now().UnixMilli()
-	c := twin{g, &connection{submit: g.submit}, dial(), history, largeHashes}
-	other := twin{g, &connection{submit: g.submit}, dial(), history, largeHashes}
+	c := twin{g, &connection{submit: g.submit}, dial(), history, LargeHashes}
+	other := twin{g, &connection{submit: g.submit}, dial(), history, LargeHashes}
 	w := newWorkload(1, g)
-	w.largeHashes = largeHashes
+	w.LargeHashes = LargeHashes
 	steps := 20_000
 	if os.Getenv("HOLDFAST_FULL") == "1" {
 		steps = 200_000
 	}
 	for step := range int64(steps) {
 		// Lifetimes are hours apart, so that both clocks put them in the same order.
-		w.lifetime = func() int64 { return (1 + step + int64(steps)*w.Int64N(1e6)) * 4 * time.Hour.Milliseconds() }
+		w.Lifetime = func() int64 { return (1 + step + int64(steps)*w.Int64N(1e6)) * 4 * time.Hour.Milliseconds() }
 		switch n := w.IntN(100); {
 		case n < 80:
-			c.same(w.command()...)
+			c.same(w.Command()...)
 		case n < 90:
 			c.transaction(w, other)
 		case n < 96:
-			c.sameTime(w.expand(w.pick(timeTemplates))...)
+			c.sameTime(w.Expand(w.Pick(kvtest.TimeTemplates))...)
 		case n < 98:
-			c.sameScan([]string{"SCAN"}, w.expand("match? "+w.pick([]string{"", "TYPE string", "TYPE HASH", "TYPE list"})))
-			c.sameScan(w.expand("HSCAN key"), w.expand("match?"))
+			c.sameScan([]string{"SCAN"}, w.Expand("match? "+w.Pick([]string{"", "TYPE string", "TYPE HASH", "TYPE list"})))
+			c.sameScan(w.Expand("HSCAN key"), w.Expand("match?"))
 		default:
-			c.same(w.expand(w.pick([]string{"DBSIZE", "DBSIZE", "FLUSHALL option?", "SCAN x", "SCAN 0 COUNT 0"}))...)
+			c.same(w.Expand(w.Pick([]string{"DBSIZE", "DBSIZE", "FLUSHALL option?", "SCAN x", "SCAN 0 COUNT 0"}))...)
 		}
 	}
 	g.checkInvariants()

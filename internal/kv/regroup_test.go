@@ -43,7 +43,7 @@ func TestARegroupedSlotAnswersAsOneThatStays(t *testing.T) {
 	for seed := range uint64(4) {
 		model := newGroup(t)
 		s := &shuttle{handover: newHandover(t), w: newWorkload(seed, model)}
-		s.w.largeHashes, s.w.collections, s.w.largeCollections = true, seed >= 1, seed >= 3
+		s.w.LargeHashes, s.w.Collections, s.w.LargeCollections = true, seed >= 1, seed >= 3
 		withB, writes := s.target, []Request(nil)
 		compare := func(got, want *group) Request {
 			req := s.request(model, writes)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/script"
@@ -33,11 +34,11 @@ var someRules = strings.Fields(`+@all +@all -@all allcommands +@read +@write -@r
 	+xgroup|create -xinfo|stream +object|encoding +client -client|kill +config|get
 	~{t}a ~{t}a* %R~{t}* %W~{t}* %R~*b %W~{t}[ac] %RW~{t}? %r~{t}c allkeys resetkeys &news &n* &?ews allchannels resetchannels`)
 
-func randomRules(w *workload) (selectors []string) {
+func randomRules(w *kvtest.Workload) (selectors []string) {
 	for i := range 1 + w.IntN(3)/2 {
 		var words []string
 		for range 1 + w.IntN(10) {
-			words = append(words, w.pick(someRules))
+			words = append(words, w.Pick(someRules))
 		}
 		if i == 0 {
 			selectors = words
@@ -58,7 +59,7 @@ var judgedOtherwise = strings.Fields("xclaim xautoclaim hgetex")
 
 func TestRulesJudgeAsRedisDoes(t *testing.T) {
 	redis, w := startRedis(t)(), newWorkload(1, newGroup(t))
-	w.collections = true
+	w.Collections = true
 	counts := map[Denial]int{}
 	for range 400 {
 		words := randomRules(w)
@@ -67,9 +68,9 @@ func TestRulesJudgeAsRedisDoes(t *testing.T) {
 		}
 		rules := rulesOf(t, strings.Join(words, " "))
 		for range 100 {
-			command := w.command()
+			command := w.Command()
 			if w.IntN(6) == 0 {
-				command = w.expand(w.pick(otherCommands))
+				command = w.Expand(w.Pick(otherCommands))
 			}
 			ours, name := rules.Check(wordsAsArgs(command))
 			if _, refusal := Prepare(wordsAsArgs(command)); refusal != nil && Lookup([]byte(name)) != nil || slices.Contains(judgedOtherwise, name) {

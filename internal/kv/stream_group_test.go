@@ -11,35 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 	"github.com/tarrow/holdfast/internal/kv/work"
 )
-
-var groupTemplates = slices.Concat(slices.Repeat([]string{
-	"XADD stream newid member member", "XADD stream newid member member", "XADD stream newid member member",
-	"XGROUP CREATE stream team cursor MKSTREAM? readsofar?", "XGROUP CREATECONSUMER stream team worker",
-	"XREADGROUP GROUP team worker atmost? STREAMS stream >", "XREADGROUP GROUP team worker atmost? NOACK? STREAMS stream stream unread unread",
-	"XACK stream team lateid lateid? id?", "XDEL stream lateid",
-	"XPENDING stream team", "XPENDING stream team idlefor? idbound idbound amount worker?",
-	"XCLAIM stream team worker hours lateid lateid? id? claiming? claiming?", "XAUTOCLAIM stream team worker hours idbound atmost? JUSTID?",
-	"XINFO GROUPS stream", "XINFO CONSUMERS stream team", "XINFO STREAM stream", "XINFO STREAM stream FULL atmost?",
-	"XLEN stream", "XREVRANGE stream + - COUNT 2", "XREAD STREAMS stream lateid",
-}, 8), []string{
-	"XGROUP SETID stream team cursor readsofar?", "XGROUP SETID stream team idbound", "XGROUP DESTROY stream team", "XGROUP DELCONSUMER stream team worker",
-	"XSETID stream lateid setting? setting?", "XSETID stream lateid setting?", "XTRIM stream trim", "COPY stream stream REPLACE", "RENAME {t}x2 stream",
-})
-
-func init() {
-	long := strings.Repeat("n", 300)
-	phrases["team"] = []string{"g", "g", "g", "g\x00", long}
-	phrases["worker"] = []string{"ann", "an", "\x00\x01", "\xff", long}
-	phrases["unread"] = []string{">", ">", "0", "cursor"}
-	phrases["readsofar"] = []string{"ENTRIESREAD amount"}
-	phrases["hours"] = []string{"0", "0", "3600000"}
-	phrases["idlefor"] = []string{"IDLE hours"}
-	phrases["claiming"] = []string{"FORCE", "JUSTID", "IDLE 7200000", "TIME 0", "RETRYCOUNT amount", "LASTID lateid"}
-	phrases["setting"] = []string{"ENTRIESADDED amount", "MAXDELETEDID id"}
-	makers["lateid"] = func(w *workload) []string { return []string{w.streamID(max(0, w.streamTime-w.IntN(8)))} }
-}
 
 var (
 	// A time follows its label, or else an ID and perhaps a consumer, and then a count follows it.
@@ -68,16 +42,16 @@ func TestSameConsumerGroupsAsRedis(t *testing.T) {
 		steps *= 10
 	}
 	for step := range steps {
-		c, words := twins[step%2], w.expand(w.pick(groupTemplates))
+		c, words := twins[step%2], w.Expand(w.Pick(kvtest.GroupTemplates))
 		switch i := min(2, len(words)-1) + w.IntN(max(1, len(words)-2)); w.IntN(24) {
 		case 0:
 			words = slices.Delete(words, i, i+1)
 		case 1:
 			words = slices.Insert(words, i, words[i])
 		case 2:
-			words = append(words, w.pick(odd))
+			words = append(words, w.Pick(odd))
 		case 3, 4:
-			words[i] = w.pick(odd)
+			words[i] = w.Pick(odd)
 		}
 		req, refusal := Prepare(toArgs(words...))
 		if bytes.Contains(refusal, []byte("CROSSSLOT")) || dependsOnAShortTime(words) {
@@ -96,7 +70,7 @@ func TestSameConsumerGroupsAsRedis(t *testing.T) {
 		if step%2000 == 0 { // small streams and large ones take turns
 			c.same("DEL", "{t}x1", "{t}x2", "{t}a")
 			for range step / 2000 % 2 * 600 {
-				c.same(w.expand("XADD {t}x1 newid member member")...)
+				c.same(w.Expand("XADD {t}x1 newid member member")...)
 			}
 			c.same("SET", "{t}a", "text")
 		}

@@ -2,126 +2,26 @@ package kv
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
+
+	"github.com/tarrow/holdfast/internal/kv/kvtest"
 )
-
-// templates has every command with a key. A word in lower case stands for a
-// random choice from fillers, and a word ending in ? is left out half the time.
-var templates = []string{
-	"GET key", "SET key value", "SET key number", "SET key value condition? GET? expiry?", "SET key value expiry? option option?",
-	"SETNX key value", "SETEX key seconds value", "PSETEX key milliseconds value", "GETSET key value", "GETDEL key",
-	"GETEX key expiry? PERSIST?", "GETEX key option", "MGET key key? key?", "MSET pair pair? pair? key?", "MSETNX pair pair? pair? key?",
-	"APPEND key value", "STRLEN key", "GETRANGE key offset offset", "SETRANGE key offset value",
-	"INCR key", "DECR key", "INCRBY key number", "DECRBY key number", "INCRBYFLOAT key float",
-	"DEL key key?", "UNLINK key key?", "EXISTS key key? key?", "TYPE key", "PERSIST key",
-	"EXPIRE key seconds when? when?", "PEXPIRE key milliseconds when? when?",
-	"EXPIREAT key second when?", "PEXPIREAT key millisecond when?", "PEXPIREAT key past",
-	"HSET key field value field? value?", "HSET key field number", "HMSET key field value", "HSETNX key field value",
-	"HSET key " + strings.Repeat("field value ", 20), "HDEL key field field?", "HDEL key " + strings.Repeat("field? ", 40),
-	"HINCRBY key field number", "HINCRBYFLOAT key field float", "HGET key field", "HMGET key field field?",
-	"HGETALL key", "HKEYS key", "HVALS key", "HLEN key", "HEXISTS key field", "HSTRLEN key field",
-	"HSCAN key 0 match? count? option?",
-	"SET key value comparison GET?", "DELEX key comparison?", "DELIFEQ key value",
-	"MCAS key value value", "MCAS key value value key value value", "MCAS " + strings.Repeat("key empty value ", 6),
-}
-
-var timeTemplates = []string{"TTL key", "PTTL key", "EXPIRETIME key", "PEXPIRETIME key"}
-
-var workloadKeys = []string{"{t}a", "{t}b", "{t}c", "{t}ab", "{t}]", "{t}\x00\xff"}
-
-var fillers = map[string][]string{
-	"key":        workloadKeys,
-	"field":      {"a", "b", "ab", "", "a-c", "*", "\\", "c", "d", "e"},
-	"value":      {"", "", "x", "x", "1", "hello\r\nworld"},
-	"empty":      {""},
-	"number":     {"0", "1", "-1", "7", "+1", "01", "-0", " 1", "1.5", "", "9223372036854775807", "-9223372036854775808", "9223372036854775808"},
-	"float":      {"0.1", "0.2", "-0.3", "1e3", "1.", ".5", "-1e-18", "3e20", "1e4932", "1e5000", "1p3", "inf", "nan", "", "1 ", "12345.678901234567"},
-	"offset":     {"0", "1", "2", "5", "-1", "-3", "-100", "100", "x", "-9223372036854775808"},
-	"condition":  {"NX", "xx"},
-	"comparison": {"IFEQ value", "IFNE value"},
-	"expiry":     {"EX seconds", "PX milliseconds", "EXAT second", "PXAT millisecond", "KEEPTTL"},
-	"option":     {"NX", "XX", "GET", "KEEPTTL", "PERSIST", "EX", "BOGUS"},
-	"when":       {"NX", "XX", "GT", "lt", "GT", "LT", "BOGUS"},
-	"past":       {"0", "1", "-5"},
-	"match":      {"MATCH pattern"},
-	"pattern":    {"*", "*a", "*a*", "?", "*?b", "*[a-c]", "*[^a]", "*[c-a]*", "*[\\]]", "*[ab", "\\*", "*\\", "a[-]c", "[]", "{t}*[^]", "**b", ""},
-	"pair":       {"key value"},
-	"count":      {"COUNT number"},
-}
-
-// workload makes random commands on a few keys of one slot.
-type workload struct {
-	*rand.Rand
-	// lifetime returns a positive number of milliseconds.
-	lifetime func() int64
-	now      func() int64
-	// largeHashes adds commands that make a hash outgrow its record, and so reorder its fields.
-	largeHashes bool
-	// collections adds the commands of collectionTemplates, and largeCollections makes those outgrow their records.
-	collections, largeCollections bool
-	// streamTime is the time in the latest ID that was given to XADD.
-	streamTime int
-}
-
-func newWorkload(seed uint64, g *group) *workload {
-	w := &workload{Rand: rand.New(rand.NewPCG(seed, 0)), now: func() int64 { return g.now }}
-	w.lifetime = func() int64 { return 1 + w.Int64N(3000) }
-	return w
-}
-
-func (w *workload) pick(from []string) string { return from[w.IntN(len(from))] }
-
-func (w *workload) command() []string {
-	switch {
-	case w.collections && w.IntN(4) != 0:
-		return w.collectionCommand()
-	case !w.largeHashes || w.IntN(12) != 0:
-		return w.expand(w.pick(templates))
-	case w.IntN(4) == 0:
-		return append(w.expand("HDEL key "+strings.Repeat("field ", 30)), longField)
-	}
-	return append(w.expand("HSET key"), w.pick([]string{"a", longField}), strings.Repeat("v", maxSmallHashBytes))
-}
 
 var longField = strings.Repeat("n", maxShortName+1)
 
-func (w *workload) expand(template string) (words []string) {
-	for _, word := range strings.Fields(template) {
-		word, optional := strings.CutSuffix(word, "?")
-		switch choices, isFiller := fillers[word]; {
-		case optional && w.IntN(2) == 0:
-		case slices.Contains([]string{"comparison", "expiry", "match", "count", "pair"}, word):
-			words = append(words, w.expand(w.pick(choices))...)
-		case phrases[word] != nil:
-			words = append(words, w.expand(w.pick(phrases[word]))...)
-		case makers[word] != nil:
-			words = append(words, makers[word](w)...)
-		case isFiller:
-			words = append(words, w.pick(choices))
-		case strings.Contains(word, "second"):
-			words = append(words, w.time(word))
-		default:
-			words = append(words, word)
-		}
-	}
-	return words
+func newWorkload(seed uint64, g *group) *kvtest.Workload {
+	w := kvtest.NewWorkload(seed, func() int64 { return g.now })
+	w.LongField, w.LongValue = longField, strings.Repeat("v", maxSmallHashBytes)
+	return w
 }
 
-// time gives a lifetime in "seconds" or "milliseconds", or a "second" or "millisecond" to end at.
-func (w *workload) time(form string) string {
-	if w.IntN(8) == 0 {
-		return w.pick([]string{"0", "-1", "x", "-9223372036854775808"})
+// seedCollections makes a large collection and a small one of each kind.
+func (g *group) seedCollections() {
+	w := newWorkload(1, g)
+	for _, template := range []string{"ZADD {t}z%d manyscored", "GEOADD {t}g%d manyplaces", "SADD {t}s%d many", "RPUSH {t}l%d many", "XADD {t}x%d * manyfields"} {
+		for _, number := range []int{1, 1, 2} {
+			w.LargeCollections = number == 1
+			g.do(w.Expand(fmt.Sprintf(template, number))...)
+		}
 	}
-	n := w.lifetime()
-	if !strings.HasSuffix(form, "s") {
-		n += w.now()
-	} else if w.IntN(16) == 0 {
-		return "9223372036854775807"
-	}
-	if !strings.HasPrefix(form, "milli") {
-		n = n/1000 + 1
-	}
-	return fmt.Sprint(n)
 }

@@ -1,4 +1,4 @@
-package kv
+package kvtest
 
 import (
 	"fmt"
@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// collectionTemplates are as templates, for the kinds that are kept in a tree.
-var collectionTemplates = []string{
+// CollectionTemplates are as Templates, for the kinds that are kept in a tree.
+var CollectionTemplates = []string{
 	"ZADD zset flag? flag? score member", "ZADD zset flag? score member score member", "ZADD zset manyscored", "ZADD zset manyscored",
 	"ZADD {t}lex 0 member 0 member", "ZADD {t}lex manyunscored", "ZINCRBY zset score member",
 	"ZREM zset member member?", "ZREM zset many", "ZCARD zset", "ZSCORE zset member", "ZMSCORE zset member member? member?",
@@ -51,14 +51,15 @@ var collectionTemplates = []string{
 	"DEL any", "TYPE any", "PEXPIRE any milliseconds", "PERSIST any", "SET {t}a x",
 }
 
-var collectionKeys = []string{"{t}z1", "{t}z2", "{t}z3", "{t}lex", "{t}g1", "{t}g2", "{t}s1", "{t}s2", "{t}s3", "{t}l1", "{t}l2", "{t}x1", "{t}x2", "{t}h"}
+// CollectionKeys are those that CollectionTemplates use.
+var CollectionKeys = []string{"{t}z1", "{t}z2", "{t}z3", "{t}lex", "{t}g1", "{t}g2", "{t}s1", "{t}s2", "{t}s3", "{t}l1", "{t}l2", "{t}x1", "{t}x2", "{t}h"}
 
 // mostly returns some keys, and now and then one of another kind.
 func mostly(keys ...string) []string { return append(slices.Repeat(keys, 6), "{t}a") }
 
 // phrases are fillers that are templates themselves.
 var phrases = map[string][]string{
-	"any":  collectionKeys,
+	"any":  CollectionKeys,
 	"zset": append(mostly("{t}z1", "{t}z2", "{t}z3"), "{t}s1"), "target": {"{t}z1", "{t}z2", "{t}z3", "{t}z3", "{t}z3", "{t}a"},
 	"map": append(slices.Repeat([]string{"{t}g1", "{t}g2"}, 6), "{t}h"), "maptarget": {"{t}g2"}, "set": mostly("{t}s1", "{t}s2", "{t}s3"), "list": mostly("{t}l1", "{t}l2"),
 	"stream":  mostly("{t}x1", "{t}x2"),
@@ -85,34 +86,34 @@ var phrases = map[string][]string{
 }
 
 // makers are fillers that are worked out.
-var makers = map[string]func(w *workload) []string{
-	"member": (*workload).member,
-	"score":  (*workload).score,
-	"point":  (*workload).point,
-	"bound": func(w *workload) []string {
-		return []string{w.pick([]string{"-inf", "+inf", w.score()[0], "(" + w.score()[0]})}
+var makers = map[string]func(w *Workload) []string{
+	"member": (*Workload).member,
+	"score":  (*Workload).score,
+	"point":  (*Workload).point,
+	"bound": func(w *Workload) []string {
+		return []string{w.Pick([]string{"-inf", "+inf", w.score()[0], "(" + w.score()[0]})}
 	},
-	"edge": func(w *workload) []string {
-		return []string{w.pick([]string{"-", "+", "[" + w.member()[0], "(" + w.member()[0]})}
+	"edge": func(w *Workload) []string {
+		return []string{w.Pick([]string{"-", "+", "[" + w.member()[0], "(" + w.member()[0]})}
 	},
-	"manyfields": func(w *workload) []string { return w.many(w.member) },
-	"id":         func(w *workload) []string { return []string{w.streamID(w.IntN(w.streamTime + 1))} },
-	"pastid":     func(w *workload) []string { return []string{"(" + w.streamID(w.IntN(w.streamTime+1))} },
-	"newid": func(w *workload) []string {
+	"manyfields": func(w *Workload) []string { return w.many(w.member) },
+	"id":         func(w *Workload) []string { return []string{w.streamID(w.IntN(w.streamTime + 1))} },
+	"pastid":     func(w *Workload) []string { return []string{"(" + w.streamID(w.IntN(w.streamTime+1))} },
+	"newid": func(w *Workload) []string {
 		w.streamTime += w.IntN(2)
-		return []string{w.pick([]string{w.streamID(w.streamTime), fmt.Sprint(w.streamTime, "-*")})}
+		return []string{w.Pick([]string{w.streamID(w.streamTime), fmt.Sprint(w.streamTime, "-*")})}
 	},
-	"many": func(w *workload) []string { return w.many(func() []string { return nil }) },
-	"manyscored": func(w *workload) []string {
+	"many": func(w *Workload) []string { return w.many(func() []string { return nil }) },
+	"manyscored": func(w *Workload) []string {
 		return w.many(func() []string { return []string{fmt.Sprint(float64(w.IntN(400)-200) / 10)} })
 	},
-	"manyunscored": func(w *workload) []string { return w.many(func() []string { return []string{"0"} }) },
-	"manyplaces":   func(w *workload) []string { return w.many(w.point) },
+	"manyunscored": func(w *Workload) []string { return w.many(func() []string { return []string{"0"} }) },
+	"manyplaces":   func(w *Workload) []string { return w.many(w.point) },
 }
 
-func (w *workload) member() []string {
-	if !w.largeCollections || w.IntN(4) == 0 {
-		return []string{w.pick([]string{"a", "b", "ab", "c", "", "1", "-7", "a\x00", "\xff\r\n"})}
+func (w *Workload) member() []string {
+	if !w.LargeCollections || w.IntN(4) == 0 {
+		return []string{w.Pick([]string{"a", "b", "ab", "c", "", "1", "-7", "a\x00", "\xff\r\n"})}
 	}
 	padding := 0
 	if w.IntN(10) == 0 {
@@ -121,19 +122,19 @@ func (w *workload) member() []string {
 	return []string{fmt.Sprint(strings.Repeat("m", padding), w.IntN(400))}
 }
 
-func (w *workload) score() []string {
+func (w *Workload) score() []string {
 	if w.IntN(4) == 0 {
-		return []string{w.pick([]string{"inf", "-inf", "+Infinity", "1e308", "1e17", "-1e16", "5e-324", "1e-5", "0x1f", "0x.8p1", ".5", "7.", "+2", "0.1", "1234567.890123456789"})}
+		return []string{w.Pick([]string{"inf", "-inf", "+Infinity", "1e308", "1e17", "-1e16", "5e-324", "1e-5", "0x1f", "0x.8p1", ".5", "7.", "+2", "0.1", "1234567.890123456789"})}
 	}
 	return []string{fmt.Sprint(w.IntN(12) - 4)}
 }
 
-func (w *workload) streamID(time int) string {
-	return fmt.Sprint(time, w.pick([]string{"", "-0", "-1"}))
+func (w *Workload) streamID(time int) string {
+	return fmt.Sprint(time, w.Pick([]string{"", "-0", "-1"}))
 }
 
 // point is around Lisbon or the date line.
-func (w *workload) point() []string {
+func (w *Workload) point() []string {
 	spread := []float64{0.01, 0.2, 3}[w.IntN(3)]
 	longitude, latitude := -9.14+spread*w.NormFloat64(), 38.72+spread*w.NormFloat64()
 	if w.IntN(5) == 0 {
@@ -143,9 +144,9 @@ func (w *workload) point() []string {
 }
 
 // many returns members, each after some other words.
-func (w *workload) many(before func() []string) (words []string) {
+func (w *Workload) many(before func() []string) (words []string) {
 	count := 1 + w.IntN(6)
-	if w.largeCollections {
+	if w.LargeCollections {
 		count = 1 + w.IntN(300)
 	}
 	for range count {
@@ -154,14 +155,15 @@ func (w *workload) many(before func() []string) (words []string) {
 	return words
 }
 
-var oddArguments = []string{
+// OddArguments are likely to be refused.
+var OddArguments = []string{
 	"", "x", "0", "-1", "2", "1.5", " 1", "1 ", "(", "[", "nan", "inf", "1e999", "1e-999", "1_0", "0x", "200", "--1",
 	"9223372036854775807", "-9223372036854775808", "9223372036854775808", "WITHSCORES", "LIMIT", "COUNT", "REV", "BYSCORE", "ANY", "NX", "WEIGHTS",
 }
 
-// collectionCommand now and then drops, repeats or spoils an argument.
-func (w *workload) collectionCommand() []string {
-	words := w.expand(w.pick(collectionTemplates))
+// CollectionCommand now and then drops, repeats or spoils an argument.
+func (w *Workload) CollectionCommand() []string {
+	words := w.Expand(w.Pick(CollectionTemplates))
 	// Redis promises nothing of BYLEX among scores that differ, nor of the order of places that tie.
 	if keepsScores := words[0] == "ZADD" && words[1] == "{t}lex"; len(words) < 3 || keepsScores || words[0] == "PEXPIRE" || w.IntN(6) != 0 {
 		return words
@@ -172,20 +174,9 @@ func (w *workload) collectionCommand() []string {
 	case 1:
 		return slices.Insert(words, i, words[i])
 	case 2:
-		return append(words, w.pick(oddArguments))
+		return append(words, w.Pick(OddArguments))
 	default:
-		words[i] = w.pick(oddArguments)
+		words[i] = w.Pick(OddArguments)
 		return words
-	}
-}
-
-// seedCollections makes a large collection and a small one of each kind.
-func (g *group) seedCollections() {
-	w := newWorkload(1, g)
-	for _, template := range []string{"ZADD {t}z%d manyscored", "GEOADD {t}g%d manyplaces", "SADD {t}s%d many", "RPUSH {t}l%d many", "XADD {t}x%d * manyfields"} {
-		for _, number := range []int{1, 1, 2} {
-			w.largeCollections = number == 1
-			g.do(w.expand(fmt.Sprintf(template, number))...)
-		}
 	}
 }
