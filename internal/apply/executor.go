@@ -172,7 +172,7 @@ func (e *Executor) read(read *Read, unixMilli, uncertainty int64, out *Result) (
 		out.answer(read.Route, result, !request.IsPost())
 		return true, nil
 	}
-	if e.machine.HasLentKeys() && !read.HasWaited && read.Request.MissesLentKeys() {
+	if e.machine.HasOlderLoan(&read.Request, &read.Listing) {
 		read.LentTo, out.RanCostlyRead = new(kv.ID), out.RanCostlyRead || read.Permitted
 		out.LentReads = append(out.LentReads, *read)
 		return true, nil
@@ -182,6 +182,10 @@ func (e *Executor) read(read *Read, unixMilli, uncertainty int64, out *Result) (
 		!read.Permitted && read.Request.WideWork() > maxWideRead || freeScript && !e.scriptReads.haveRoom(unixMilli) {
 		out.CostlyReads = append(out.CostlyReads, *read)
 		return true, nil
+	}
+	if read.Listing.ByLogClock { // no time has then passed since the last entry
+		unixMilli, uncertainty = 0, 0
+		e.machine.SetCount(kv.Count{Term: read.Term})
 	}
 	e.meter = kv.Meter{Permitted: read.Permitted}
 	result, err := e.readUnlessCold(read, max(unixMilli, read.NotBefore), uncertainty)

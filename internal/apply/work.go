@@ -64,9 +64,9 @@ type Read struct {
 	Fetched   bool   // it has been parked once, so it may now wait for the disk
 	Reruns    uint16 // how often it has given up among deleted keys
 	Term      uint64 // in which it was cleared
-	// LentTo is as in kv.Result, for one of LentReads. HasWaited says that the loans which it met have ended.
-	LentTo    *kv.ID
-	HasWaited bool
+	// LentTo is as in kv.Result, for one of LentReads.
+	LentTo  *kv.ID
+	Listing kv.Listing
 
 	ByFollower bool
 	NotBefore  int64     // the earliest time at which it may see the data, in Unix milliseconds

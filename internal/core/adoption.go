@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/reads"
@@ -30,7 +31,7 @@ func (l *leaderState) awaitsAdoption(route entry.Route, req *kv.Request, arrived
 	case now < a.loggedBy && l.mustShed(route, true, req.Size()):
 		g.shed(route)
 	case now < a.loggedBy:
-		g.write(route, req) // any other read would run before the migration batch is applied
+		l.readThroughLog(&apply.Read{Route: route, Request: *req, Term: l.term}) // any other read would run before the migration batch is applied
 	case !a.early.add(0, route, req.Append(nil), arrivedBy):
 		g.shed(route)
 	case len(a.early.waiting) == 1:

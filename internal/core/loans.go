@@ -138,7 +138,7 @@ func (l lender) Patience(borrower cluster.NodeID) time.Duration {
 func (l lender) Resume(r loan.Request) {
 	if g := l.g; !r.Logged {
 		// It was cleared to run when it arrived, and any later state is as good.
-		g.apply.Run(apply.Read{Route: r.Route, Request: r.Request, Term: g.leader.term, HasWaited: true})
+		g.apply.Run(apply.Read{Route: r.Route, Request: r.Request, Term: g.leader.term, Listing: r.Listing})
 	} else if r.Write && g.leader.lacksSpaceFor(&r.Request) {
 		g.leader.refuseForSpace(r.Route, &r.Request)
 	} else {
@@ -159,7 +159,7 @@ func (l lender) awaitLoan(read *apply.Read) {
 	if g := l.g.markDirty(); read.Term != g.leading().term {
 		g.reply(read.Route, entry.NoLeader, nil)
 	} else {
-		g.loans.Wait(loan.Request{Route: read.Route, Request: read.Request}, *read.LentTo)
+		g.loans.Wait(loan.Request{Route: read.Route, Request: read.Request, Listing: read.Listing}, *read.LentTo)
 	}
 }
 

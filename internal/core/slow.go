@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admission"
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -55,7 +56,8 @@ type slowRequest struct {
 	bulk, forFollowers bool
 	finishes           bool // see kv.Request.FinishesAdmittedWork
 	rank               admission.Rank
-	fetch              *fetch // that it waits for, if any
+	listing            kv.Listing // of a read
+	fetch              *fetch     // that it waits for, if any
 }
 
 // slowKey is the same for all attempts at one request that reach one group's leader in one term.
@@ -80,15 +82,25 @@ func (r *slowRequest) place() time.Duration {
 }
 
 func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []byte) {
+	q.insert(q.newRequest(kind, g, route, encoded))
+}
+
+func (q *slowQueue) addRead(g *group, read *apply.Read) {
+	r := q.newRequest(costlyRead, g, read.Route, read.Request.Append(nil))
+	r.listing = read.Listing
+	q.insert(r)
+}
+
+func (q *slowQueue) newRequest(kind slowKind, g *group, route entry.Route, encoded []byte) slowRequest {
 	if kind != coldWrite {
 		q.counters.Costly++
 	}
 	request, _ := kv.DecodeRequest(encoded) // it was decoded when it came
-	q.insert(slowRequest{
+	return slowRequest{
 		kind: kind, group: g, term: g.leading().term, route: route, encoded: encoded,
 		since: q.node.Awake(), wide: g.leader.expectedWork(&request) > 0, bulk: request.Bulk,
 		rank: admission.RankOf(&request), forFollowers: waitsForFollowers(&request), finishes: request.FinishesAdmittedWork(),
-	})
+	}
 }
 
 func (q *slowQueue) insert(r slowRequest) {

@@ -83,6 +83,9 @@ type storedLoan struct {
 	Loan
 	copies []keyspace.Copy
 	size   int
+	// These are known only as it is made. Loans are numbered from 1, and mortal has the keys that were live and had a deadline.
+	number uint64
+	mortal []string
 }
 
 // lentAt returns the reading of the slot's TTL clock at the Lend, from which all of the deal's TTLs for that slot count. They
@@ -121,10 +124,21 @@ type LoanChanges struct {
 
 // loanIndex has what the store holds for the slots that the group serves. It changes only once a step can no longer be undone.
 type loanIndex struct {
-	sizes   map[LoanID]int
+	open    map[LoanID]openLoan
 	bytes   int
 	lentTo  map[string]keyspace.DealID // by key; nil while there is none
 	changes LoanChanges
+
+	// Replicas differ in these, so only reads outside the log may use them: see listing.go.
+	lastNumber uint64
+	mortal     map[string]bool
+}
+
+// openLoan has the number zero if it was found in the store, and so counts as older than any read.
+type openLoan struct {
+	size      int
+	number    uint64
+	isOutcome bool
 }
 
 // TakeLoanChanges returns those since its last call, or since Open.
@@ -138,7 +152,7 @@ func (m *Machine) HasLentKeys() bool { return m.loans.lentTo != nil }
 
 // indexLoans must follow Open, and any change of the slots that the group serves.
 func (m *Machine) indexLoans() error {
-	if m.loans = (loanIndex{changes: LoanChanges{Afresh: true}}); m.level < level.Sixth {
+	if m.loans = (loanIndex{changes: LoanChanges{Afresh: true}, lastNumber: m.loans.lastNumber}); m.level < level.Sixth {
 		return nil
 	}
 	return keyspace.ScanLoans(&m.hashed, func(slot uint16, deal keyspace.DealID, contents []byte) bool {
@@ -151,10 +165,11 @@ func (m *Machine) indexLoans() error {
 }
 
 func (index *loanIndex) add(l *storedLoan) {
-	if index.sizes == nil {
-		index.sizes = map[LoanID]int{}
+	if index.open == nil {
+		index.open, index.mortal = map[LoanID]openLoan{}, map[string]bool{}
 	}
-	index.sizes[l.LoanID], index.bytes = l.size, index.bytes+l.size
+	index.open[l.LoanID], index.bytes = openLoan{l.size, l.number, l.IsOutcome()}, index.bytes+l.size
+	index.lastNumber = max(index.lastNumber, l.number)
 	index.changes.List = append(index.changes.List, LoanChange{Loan: l.Loan})
 	if l.IsOutcome() {
 		return
@@ -165,14 +180,18 @@ func (index *loanIndex) add(l *storedLoan) {
 	for _, c := range l.copies {
 		index.lentTo[string(c.Key)] = l.Deal
 	}
+	for _, key := range l.mortal {
+		index.mortal[key] = true
+	}
 }
 
 func (index *loanIndex) remove(id LoanID, lent []keyspace.Copy) {
-	index.bytes -= index.sizes[id]
-	delete(index.sizes, id)
+	index.bytes -= index.open[id].size
+	delete(index.open, id)
 	index.changes.List = append(index.changes.List, LoanChange{Loan{LoanID: id}, true})
 	for _, c := range lent {
 		delete(index.lentTo, string(c.Key))
+		delete(index.mortal, string(c.Key))
 	}
 	if len(index.lentTo) == 0 {
 		index.lentTo = nil
@@ -180,13 +199,13 @@ func (index *loanIndex) remove(id LoanID, lent []keyspace.Copy) {
 }
 
 func (index *loanIndex) isFull() bool {
-	return len(index.sizes) >= maxOpenLoans || index.bytes >= maxOpenLoanBytes
+	return len(index.open) >= maxOpenLoans || index.bytes >= maxOpenLoanBytes
 }
 
 func (x *execution) storeLoan(l *storedLoan, contents []byte) {
 	index := &x.machine.loans
 	x.SetLoan(l.Slot, l.Deal, contents)
-	l.size = len(contents)
+	l.size, l.number = len(contents), index.lastNumber+1
 	x.onSuccess = func() { index.add(l) }
 }
 
@@ -227,7 +246,9 @@ func lend(x *execution, id LoanID, args [][]byte) error {
 		r := x.Load(lent.Key)
 		c := x.Lend(r, needs.asksFor(r.Kind) && len(r.Value) <= budget)
 		x.edit, budget = appendCopies(x.edit, c), budget-len(c.Value)
-		if isSeventh && r.Stored() && !r.Live {
+		if r.Deadline != 0 || r.Kind == keyspace.KindExpiringHash {
+			l.mortal = append(l.mortal, string(r.Key))
+		} else if isSeventh && r.Stored() && !r.Live {
 			x.Expire(r)
 		}
 	}
@@ -329,7 +350,7 @@ func forgetOutcomes(x *execution, args [][]byte) error {
 	index, forgotten := &x.machine.loans, []LoanID(nil)
 	for r := wire.NewReader(args[1]); r.More(); {
 		id := LoanID{Slot: uint16(readSlot(r))}
-		if copy(id.Deal[:], r.Fixed(len(ID{}))); index.sizes[id] > 0 {
+		if copy(id.Deal[:], r.Fixed(len(ID{}))); index.open[id].size > 0 {
 			x.SetLoan(id.Slot, id.Deal, nil)
 			forgotten = append(forgotten, id)
 		}
@@ -347,10 +368,4 @@ func (x *execution) awaitAllLoans() {
 	if x.machine.HasLentKeys() {
 		x.AwaitedDeal = new(keyspace.DealID)
 	}
-}
-
-// MissesLentKeys reports whether the request is a read that looks at no key by name, and so would not notice a loan.
-func (r *Request) MissesLentKeys() bool {
-	name, _ := cutItem(r.Body)
-	return string(name) == "scan" || string(name) == "dbsize"
 }

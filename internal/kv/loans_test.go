@@ -163,7 +163,7 @@ func TestDealsAgreeWithOneSlot(t *testing.T) {
 		}
 		spanned += int(apart.deals)
 		for _, g := range []*group{apart.a, apart.b} {
-			if records := g.count(keyspace.SpaceRecord); g.count(keyspace.SpaceLoans) > 0 || int64(records) != g.machine.KeyCount() || len(g.machine.loans.sizes) > 0 {
+			if records := g.count(keyspace.SpaceRecord); g.count(keyspace.SpaceLoans) > 0 || int64(records) != g.machine.KeyCount() || len(g.machine.loans.open) > 0 {
 				t.Errorf("seed %d: a group has loans left, or counts %d of its %d records", seed, g.machine.KeyCount(), records)
 			}
 		}

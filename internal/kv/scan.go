@@ -114,7 +114,7 @@ func scan(x *execution, args [][]byte) error {
 		return err
 	}
 	var keys [][]byte
-	next := x.Page(keyspace.Position(from), keyspace.Position(to), o.count, func(r keyspace.Record) {
+	next := x.Page(keyspace.Position(from), keyspace.Position(to), o.count, x.machine.loans.mortal, func(r keyspace.Record) {
 		if (o.kind == nil || is(o.kind, r.Kind.String())) && matches(x.Meter, o.pattern, r.Key) {
 			keys = append(keys, bytes.Clone(r.Key))
 		}

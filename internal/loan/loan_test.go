@@ -254,7 +254,7 @@ func TestAReadBorrowsOnlyIfItsKeysChange(t *testing.T) {
 
 // wait has a request meet a loan, as an attempt with some ticket.
 func (w *world) wait(ticket uint64, req kv.Request) {
-	w.keeper.Wait(Request{entry.Route{Ticket: ticket}, req, true}, *w.apply(req).LentTo)
+	w.keeper.Wait(Request{Route: entry.Route{Ticket: ticket}, Request: req, Logged: true}, *w.apply(req).LentTo)
 }
 
 func (w *world) lendOf(command string) kv.Request {

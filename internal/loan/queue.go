@@ -27,7 +27,8 @@ type Request struct {
 	Route entry.Route
 	kv.Request
 	// Logged is set unless it is a read that needs no entry.
-	Logged bool
+	Logged  bool
+	Listing kv.Listing
 }
 
 // queue is the requests that wait in one term.
@@ -65,7 +66,7 @@ func (k *Keeper) Wait(req Request, deal kv.ID) {
 			return
 		}
 	}
-	w.Logged, w.awaited, w.resumed, k.mayHaveTurn = req.Logged, awaited, false, true
+	w.Logged, w.Listing, w.awaited, w.resumed, k.mayHaveTurn = req.Logged, req.Listing, awaited, false, true
 	for _, r := range awaited {
 		if r.waiters++; isOlder(w.age, r.Age) && w.holdsLendsBack() {
 			k.settle(r)
@@ -123,7 +124,7 @@ func (k *Keeper) Takes(route entry.Route, write *kv.Request) bool {
 	case slices.Contains(k.silent, k.group.GroupOf(asked.Home)):
 		k.group.Refuse(route, replySilentHome)
 	case k.wouldPass(write, asked.Age):
-		k.enqueue(Request{route, *write, true})
+		k.enqueue(Request{Route: route, Request: *write, Logged: true})
 	default:
 		return false
 	}

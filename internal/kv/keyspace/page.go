@@ -17,11 +17,13 @@ const (
 // the position to go on from. Keys never change their position, so a run of pages
 // needs no state, and visits exactly once each key that is present throughout.
 // Visit must not use the View, nor keep what it is given.
-func (v *View) Page(from, to Position, count int64, visit func(Record)) (next Position) {
+//
+// Outside the log, the spared keys count as live whatever their deadlines. They were so when they were lent, and their deals may yet renew them.
+func (v *View) Page(from, to Position, count int64, spared map[string]bool, visit func(Record)) (next Position) {
 	p := page{view: v, prefix: []byte{SpaceRecord}, cursorSize: positionSize, left: count}
 	p.visit = func(key, value []byte) {
 		r := Record{Key: key[1+positionSize:], position: Position(p.cursor)}
-		if v.read(&r, value); r.Live {
+		if v.read(&r, value); r.Live || !v.Logged && spared[string(r.Key)] && r.decode(value) {
 			visit(r)
 		}
 	}
