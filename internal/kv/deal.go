@@ -35,6 +35,7 @@ const (
 	returnName = "loanreturn" // then the deal, the copies that have changed, and Causes
 	cancelName = "loancancel" // then the deal
 	forgetName = "loanforget" // then a list of homes and deals, and Causes
+	refuseName = "loanrefuse" // from the seventh level on; then a client's request, and an error
 )
 
 // need says which of the lent keys' values a command uses.
@@ -239,12 +240,21 @@ func ReadProbe(reply []byte) (final []byte) {
 	return final
 }
 
+// IsUnknownStep reports whether a reply is that of a group whose level lacks the step.
+func IsUnknownStep(reply []byte) bool { return bytes.Equal(reply, errorReply(errMalformed)) }
+
 // StepFailure turns the error of a step that has changed nothing into the client's reply.
 func StepFailure(reply []byte) []byte {
-	if bytes.Equal(reply, errorReply(errMalformed)) {
+	if IsUnknownStep(reply) {
 		return replyCrossSlot
 	}
 	return reply
+}
+
+// RecordRefusal returns the write that makes a step's error the first reply of the client's ID. Its reply is the client's,
+// which is another if a copy of the command has come first. A home below the seventh level gives one that IsUnknownStep.
+func (d *Deal) RecordRefusal(refusal []byte) Request {
+	return loanStep(d.command.Slot, d.command.Keys, refuseName, d.command.Append(nil), bytes.TrimSpace(refusal[1:]))
 }
 
 // Lend returns the write for one of the Lenders, by its place. The reply is for Borrowed.Add.

@@ -73,3 +73,14 @@ func TestWhatFinishesAdmittedWork(t *testing.T) {
 		}
 	}
 }
+
+// H1110.
+func TestADealMayReplyWithAsMuchAsOneSlot(t *testing.T) {
+	c, commands := newCities(t), []string{"GET", "{a}"}
+	c.want("1000000", "SETRANGE", "{a}", "999999", "x")
+	for range 7 {
+		commands = append(commands, ";", "GET", "{a}")
+	}
+	c.want("[", append(commands, ";", "INCR", "{a}n")...)
+	c.want("[", append(commands, ";", "INCR", "{b}n")...)
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -32,13 +33,14 @@ func init() {
 		reads(probeName, 2, probeHome), reads(peekName, -3, peek),
 		writes(lendName, lendArity, withDeal(lend)), writes(runName, runArity, withDeal(runDeal)),
 		writes(returnName, 4, withDeal(takeBack)), writes(cancelName, 2, withDeal(cancelDeal)), writes(forgetName, 3, forgetOutcomes),
+		{Name: refuseName, Arity: 3, Write: true, Since: level.Seventh, run: recordRefusal},
 	}
 }
 
 // loanCommand returns nil if there is none of that name at some level.
 func loanCommand(name []byte, at level.Level) *Spec {
 	for i := range loanSteps {
-		if string(name) == loanSteps[i].Name && at >= level.Sixth {
+		if string(name) == loanSteps[i].Name && at >= level.Sixth && at >= loanSteps[i].Since {
 			return &loanSteps[i]
 		}
 	}
@@ -285,7 +287,20 @@ func runDeal(x *execution, id LoanID, args [][]byte) error {
 		x.storeLoan(&outcome, x.edit)
 	}
 	x.edit = appendCopies(appendItem(x.edit[:0], x.reply), outcome.copies...)
+	if x.machine.level >= level.Seventh { // the command has paid for its reply, and may do as much as in one slot
+		x.Meter.Extend(len(x.edit) * (work.PriceByteReplied + work.PriceByteWritten))
+	}
 	return x.answerStep(x.edit)
+}
+
+// recordRefusal runs a client's request under its ID, with an error in the place of its command. A Lend or a Run that
+// fails leaves no record of that ID, so another copy could otherwise take effect after the client was told that none would.
+func recordRefusal(x *execution, args [][]byte) error {
+	x.refusal = replyError(args[2])
+	if x.postponed = x.addPart(args[1]); x.postponed != 0 {
+		return errLent
+	}
+	return nil
 }
 
 // isCancelled reports whether cancelDeal has recorded a deal's ID, or may have done so and had it forgotten.

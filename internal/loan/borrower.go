@@ -103,18 +103,30 @@ func (c *command) borrow() {
 				c.client.Send(c.deal.Run(borrowed), true, c.ran)
 			} else if awaited == 0 {
 				c.finish(kv.Outcome{})
-				c.refuse(failure)
+				c.refuse(failure, Refused)
 			}
 		})
 	}
 }
 
-// refuse looks a client's ID up before it says that the disks are full, as a single group does.
-func (c *command) refuse(reply []byte) {
-	if c.once && string(resp.ErrorWord(reply)) == "OOM" {
-		c.probe(func() { c.client.Answer(reply, Refused) })
-	} else {
-		c.client.Answer(reply, Refused)
+// refuse ends a command that has not run. As in a single group, a client's ID is looked up before the client is told
+// that the disks are full. An error that invites no retry becomes the first reply of that ID.
+func (c *command) refuse(reply []byte, fate Fate) {
+	switch word := string(resp.ErrorWord(reply)); {
+	case c.once && word == "OOM":
+		c.probe(func() { c.client.Answer(reply, fate) })
+	case c.once && word == "ERR":
+		c.client.Send(c.deal.RecordRefusal(reply), false, func(recorded []byte, ending Fate) {
+			if ending != Answered {
+				c.client.Answer(replyUnfinished, Refused)
+			} else if kv.IsUnknownStep(recorded) {
+				c.client.Answer(reply, fate)
+			} else {
+				c.client.Answer(recorded, Answered)
+			}
+		})
+	default:
+		c.client.Answer(reply, fate)
 	}
 }
 
@@ -129,14 +141,17 @@ func (c *command) ran(answer []byte, fate Fate) {
 		return
 	case fate == Refused:
 		c.finish(kv.Outcome{})
-		c.refuse(answer)
+		c.refuse(answer, Refused)
 		return
 	}
 	reply, outcome := kv.ReadRun(answer)
-	if c.finish(outcome); reply != nil {
-		c.client.Answer(reply, Answered)
-	} else {
+	switch c.finish(outcome); {
+	case reply == nil:
 		c.borrow()
+	case resp.Kind(answer[0]) == resp.Error: // the Run's own, and not the command's
+		c.refuse(reply, Answered)
+	default:
+		c.client.Answer(reply, Answered)
 	}
 }
 

@@ -22,7 +22,8 @@ func TestLoansOfTheHeaviestKeysEnd(t *testing.T) {
 			del = append(del, fmt.Sprint(b.driver, i))
 			b.Leader(1).Ask("SETRANGE", del[2+i], "999999", "x")
 		}
-		if reply := b.outsider.Ask(del...).Reply; !strings.HasPrefix(reply, want) {
+		once := []string{"ONCE", (&Clients{cluster: b.Cluster}).requestID()} // whose refusal the sixth level cannot record
+		if reply := b.outsider.Ask(append(once, del...)...).Reply; !strings.HasPrefix(reply, want) {
 			t.Errorf("at level %d, the DEL got %q", at, reply)
 		}
 		expectNoLoans(b.Cluster, 5*time.Second)
@@ -133,5 +134,26 @@ func TestLoansEndThoughTheLendersLeaderCannotReachTheHome(t *testing.T) {
 	b.outsider.PowerOff()
 	if read := leader.Ask("GET", b.driver); !read.Served() || b.Leader(1) != leader {
 		t.Errorf("a read of the lent key got %q, or the leader has changed", read.Reply)
+	}
+}
+
+// H1110. The first command is too much work for its Run, and the second for its Lend. Both would fit once the large keys are gone.
+func TestLoansThatAreRefusedForGoodUseUpTheirIDs(t *testing.T) {
+	b := newBorder(t, Options{})
+	clients := &Clients{cluster: b.Cluster}
+	del, lengths := []string{"DEL", b.trip}, [][]string{{"MULTI"}}
+	for i := range 52 {
+		del, lengths = append(del, fmt.Sprint(b.driver, i)), append(lengths, []string{"STRLEN", fmt.Sprint(b.driver, i)})
+		b.Leader(1).Ask("SETRANGE", del[2+i], "999999", "x")
+	}
+	commands := [][][]string{append(lengths, []string{"ONCE", clients.requestID(), "INCR", b.trip}, []string{"EXEC"}), {append([]string{"ONCE", clients.requestID()}, del...)}}
+	for range 2 {
+		for _, sent := range commands {
+			call := b.outsider.submit(0, operation{commands: sent})
+			if b.RunUntil(AnswerWithin, func() bool { return call.Ended }); !strings.Contains(call.Reply, "too much work") {
+				t.Errorf("%s got ...%q", sent[0][0], call.Reply[max(0, len(call.Reply)-80):])
+			}
+		}
+		b.Leader(1).Ask("DEL", del[2], del[3], del[4], del[5])
 	}
 }
