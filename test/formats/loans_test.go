@@ -32,6 +32,7 @@ func (r recording) loanStep(step string) kv.Request {
 	cause, _ := kv.ReadReturn(reply(back))
 	return map[string]kv.Request{
 		"LEND": deal.Lend(0), "RUN": deal.Run(borrowed), "CANCEL": kv.CancelDeal(command.Slot, deal.ID), "RETURN": back,
+		"REFUSE": deal.RecordRefusal([]byte("-ERR too much\r\n")),
 		"FORGET": kv.ForgetOutcomes([]kv.LoanID{{Slot: command.Slot, Deal: deal.ID}}, cause),
 	}[step]
 }
