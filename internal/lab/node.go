@@ -246,12 +246,17 @@ func (n *Node) signal(s syscall.Signal) error {
 	return nil
 }
 
-// LogTail returns the last few kilobytes of the node's log.
+// LogTail returns the last few kilobytes of the node's log, or the first of a report of a race or a panic, whose end says little.
 func (n *Node) LogTail() string {
 	const tailBytes = 6 << 10
 	log, err := os.ReadFile(n.LogFile)
 	if err != nil {
 		return err.Error()
+	}
+	for _, report := range []string{"WARNING: DATA RACE", "\npanic: "} {
+		if start := bytes.Index(log, []byte(report)); start >= 0 {
+			log = log[:min(len(log), start+tailBytes)]
+		}
 	}
 	return string(log[max(0, len(log)-tailBytes):])
 }
