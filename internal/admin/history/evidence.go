@@ -125,5 +125,8 @@ func (v evidence) hasSteadyDates() bool {
 
 // isLeap reports whether a time has gained more than drift and loose bounds can explain, while a steady clock counted so many milliseconds.
 func isLeap(gained, counted int64) bool {
-	return gained > counted+counted*guard.DriftPercent/100+looseMilli
+	return gained > counted+driftIn(counted)+looseMilli
 }
+
+// driftIn is the most that two clocks drift apart in so many milliseconds. It is also what a date that is ahead loses in them.
+func driftIn(milli int64) int64 { return milli * guard.DriftPercent / 100 }

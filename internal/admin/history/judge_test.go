@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,9 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -242,4 +246,47 @@ func TestNoTimeOfANewerLevelIsListed(t *testing.T) {
 	s.run(2, func(a *Answer) { a.Mark.Level = level.Newest + 1 })
 	s.expectTimes(1, 3033, 5000)
 	s.expect(6500, "run a newer holdfast")
+}
+
+func TestAPauseOfTheFollowerInMidRoundCostsNoTime(t *testing.T) {
+	s := newStage(t)
+	s.run(14, nil)
+	s.run(1, func(a *Answer) { a.Arrived += 10 * time.Second })
+	s.run(10, away)
+	s.run(2, nil)
+	s.expectTimes(0, 3033, 28000)
+	s.expect(12500, "12500 within 30ms")
+	s.expect(20500, "20500 within 30ms")
+}
+
+func TestTheOtherGroupsCanBeRewoundWhileOneHasNoLeader(t *testing.T) {
+	r := NewRecorder(Header{}, &cluster.Config{Groups: 2})
+	round := func(second int64, served ...string) {
+		var answers []Answer
+		for group, slots := range served {
+			end, now := replica.Position{Term: 1, Index: 1}, epoch+1000*second
+			mark := core.LogMark{End: end, Served: slots, Earliest: now, Latest: now}
+			answers = append(answers, Answer{Group: group, Log: wal.Tail{Prev: end}, Mark: mark, Arrived: time.Duration(second) * time.Second})
+		}
+		_, _, err := r.Record(time.Duration(second)*time.Second, answers)
+		must(t, err)
+	}
+	round(0, "0-99", "100-16383")
+	r.Copied(0, Copy{After: 1})
+	r.Copied(1, Copy{After: 1})
+	for second := range int64(3) {
+		round(1+second, "0-99", "100-16383")
+	}
+	reached := r.Reaches
+	if reached == 0 {
+		t.Fatal("no time can be had of a sound cluster")
+	}
+	for second := range int64(60) {
+		round(4+second, "0-99")
+	}
+	var symptom error
+	if r.Reaches == reached {
+		symptom = errors.New("no time of the last minute can be had, even of the group that serves")
+	}
+	knownbug.Expect(t, "H1158", symptom)
 }

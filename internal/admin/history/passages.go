@@ -3,8 +3,6 @@ package history
 import (
 	"math"
 	"slices"
-
-	"github.com/tarrow/holdfast/internal/guard"
 )
 
 // Where clocks were wrong, a history passes some times twice. A stretch is then known to be wrong by how it ends:
@@ -57,7 +55,7 @@ func wereRight(all []stretch) (right []stretch) {
 			gained = s.opening.Ended - all[i-1].closing.Began
 		}
 		// Dates that are ahead of right clocks wait for them only by running slow. So clocks that reach them sooner were behind.
-		isTooSoon := next.Stretch.Leapt || (next.Began-s.opening.Began)*guard.DriftPercent/100 < -gained
+		isTooSoon := next.Stretch.Leapt || driftIn(next.Began-s.opening.Began) < -gained
 		wasBehind := s.closing.ByWalls && !next.ByWalls && isTooSoon
 		beganWithLeap := s.opening.Stretch.Leapt || i > 0 && all[i-1].closing.ByWalls && !s.opening.ByWalls
 		wasAhead := beganWithLeap && lost > 0 && gained >= lost
@@ -76,10 +74,10 @@ func (d Dir) passages(first, last uint64) (all []passage) {
 		if len(all) > 0 {
 			reached := all[len(all)-1].To
 			leavesDates := s.opening.ByWalls && !right[i-1].closing.ByWalls && right[i-1].last+1 == s.first
-			if s.From = min(reached+1, s.opening.Began); s.opening.Ended < reached || leavesDates {
+			if s.From = reached + 1; s.opening.Ended < reached || leavesDates {
 				// The earlier stretch was ahead, or this one is behind. The clocks may have been
 				// corrected as soon as the earlier had truly ended, and a little before any point showed it.
-				wasAhead := s.opening.Ahead + (s.opening.Began-reached+s.opening.Ahead)*guard.DriftPercent/100
+				wasAhead := s.opening.Ahead + driftIn(s.opening.Began-reached+s.opening.Ahead)
 				s.From = min(s.opening.Began-maxLateMilli, reached+1-wasAhead)
 				if hasCaughtUp := i+1 < len(right) && !right[i+1].opening.ByWalls; s.closing.ByWalls && !hasCaughtUp {
 					s.doubtedUntil = reached
@@ -89,7 +87,7 @@ func (d Dir) passages(first, last uint64) (all []passage) {
 		for earlier := range all {
 			all[earlier].To = min(all[earlier].To, s.From-1)
 		}
-		all = append(slices.DeleteFunc(all, func(p passage) bool { return p.From > p.To }), s.passage)
+		all = slices.DeleteFunc(append(all, s.passage), func(p passage) bool { return p.From > p.To })
 	}
 	return all
 }

@@ -64,7 +64,7 @@ func (r *Recorder) reach(findings []finding, h *Header) {
 	for _, f := range findings {
 		if f.refusal != nil {
 			continue
-		} else if r.Reaches != 0 && f.From > r.Reaches+1 && h.Point.Stretch.Began <= r.Reaches {
+		} else if r.Reaches != 0 && f.From > r.Reaches+1 {
 			r.Hole = &Span{r.Reaches + 1, f.From - 1}
 		}
 		if r.Reaches = f.To; r.pointAsked != nil {
@@ -164,7 +164,15 @@ func (r *Recorder) endPointIfWhole() {
 			served[i] |= m.served[i]
 		}
 	}
-	leapt := r.pointAsked != nil && isLeap(next.Began-r.Point.Began, (asked-*r.pointAsked).Milliseconds())
+	leapt := false
+	if r.pointAsked != nil {
+		counted := (asked - *r.pointAsked).Milliseconds()
+		leapt = isLeap(next.Began-r.Point.Began, counted)
+		// Answers that arrive late, as in a pause of the follower, bound the time loosely. The point before does better.
+		if carried := r.Point.Began + counted - driftIn(counted); carried <= next.Ended && !next.ClocksDiffer && !r.Point.ClocksDiffer {
+			next.Began = max(next.Began, carried)
+		}
+	}
 	if leapt || next.Began < r.Point.Began || r.Point.ByWalls != next.ByWalls {
 		next.Stretch = Stretch{r.Sequence, next.Began, leapt}
 	}
