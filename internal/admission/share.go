@@ -25,6 +25,8 @@ const (
 type share struct {
 	roundFrom time.Duration // the first answer to a request that has passed since then ends the round
 	filled    bool          // over half of the limit has been in use in this round
+	// wasFilled is that of the last round. A lone pipeline never waits at the gate, since its session cuts each batch to the limit.
+	wasFilled bool
 
 	// These are as of the first of a run of very late answers.
 	veryLateBy    time.Duration
@@ -49,7 +51,7 @@ func (s *gates) room(g *gate) int {
 		return g.limit
 	}
 	if period := s.node.Wall().UnixNano() / int64(probeEvery); period != own.period {
-		holdsBack := len(g.waiting) > 0 && g.lateAt > max(own.probedAt, now-probeEvery)
+		holdsBack := (len(g.waiting) > 0 || own.wasFilled) && g.lateAt > max(own.probedAt, now-probeEvery)
 		if own.period = period; holdsBack && own.veryLateBy == 0 && own.roundsToProbe == 0 && now-own.probedAt > 4*probeRounds*s.prompt(g) {
 			own.roundsToProbe, own.probedAt, own.roundFrom, own.quickestInProbe = probeRounds, now, now, Deadline
 		}
@@ -69,8 +71,9 @@ func (s *gates) prompt(g *gate) time.Duration {
 // endRound takes the first answer to a request that has met the present limit. Being the first,
 // it is seldom one that a lost packet has delayed. The limit moves halfway to what would make such an answer just prompt.
 func (s *gates) endRound(g *gate, took time.Duration, weight int) {
+	// Only a probe goes by alone. Of a heavy batch that leaves next to nothing, which would pass for the time of links and disks.
 	own, alone := g.share, max(0, took-time.Duration(weight)*ownTime)
-	if own.roundFrom, g.quickest = s.node.Now(), min(g.quickest, alone); own.roundsToProbe > 0 {
+	if own.roundFrom, g.quickest = s.node.Now(), min(g.quickest, took); own.roundsToProbe > 0 {
 		s.noteProbe(g, alone)
 		return
 	}
@@ -89,7 +92,7 @@ func (s *gates) endRound(g *gate, took time.Duration, weight int) {
 	}
 	// What is added is the same for all, which is what makes the limits equal.
 	next := int(int64(g.limit)*int64(min(took+prompt, 4*took))/int64(2*took)) + leastGate/4
-	g.limit, own.filled = max(leastGate, min(next, max(most, g.limit))), false
+	g.limit, own.wasFilled, own.filled = max(leastGate, min(next, max(most, g.limit))), own.filled, false
 }
 
 // heldBackInVain reports whether answers have stayed very late while the limit fell to a third. A queue would have

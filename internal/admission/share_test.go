@@ -1,12 +1,14 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // A batch passes whole if there is any room. So if each connection were offered the whole limit, each in turn would overfill it.
@@ -25,4 +27,36 @@ func TestBatchesThatAreUnderWayShareTheirGate(t *testing.T) {
 		}
 		limits.End(&batches[i], 0, Failed)
 	}
+}
+
+// sendAlone sends a lone pipeline as its session does, over links of a few milliseconds, and returns how much of it had been answered by some times.
+func sendAlone(times ...time.Duration) (answered []int) {
+	const roundTrip, timeOfWeight = 10 * time.Millisecond, 5 * time.Microsecond
+	began, wall := time.Second, time.Unix(1, 0)
+	node := guard.NewNode(1, guard.TimingFor(cluster.DefaultElectionTimeout), func(cluster.NodeID) string { return "" }, rand.New(rand.NewPCG(1, 1)), began, 1)
+	limits, weight, total := NewLimits(node, func() time.Duration { return 0 }), leastGate, 0
+	for node.Advance(began, wall); len(answered) < len(times); {
+		batch := &Request{Write: true, User: 1, Weight: weight}
+		limits.Hold(batch)
+		limits.Decide(batch, 0, 0, true)
+		now := node.Now() + roundTrip + time.Duration(weight)*timeOfWeight
+		node.Advance(now, wall.Add(now-began))
+		total, weight = total+weight, batch.BatchWeight()
+		if limits.End(batch, 0, Answered); now-began >= times[len(answered)] {
+			answered = append(answered, total)
+		}
+	}
+	return answered
+}
+
+func TestALonePipelineGetsItsGateToOpen(t *testing.T) {
+	answered := sendAlone(probeEvery, 2*probeEvery, 4*probeEvery)
+	if later := (answered[2] - answered[1]) / 2; later < 20*Crowd {
+		t.Fatalf("only %d passed in %v", later, probeEvery)
+	}
+	var symptom error
+	if answered[0] < 20*Crowd {
+		symptom = fmt.Errorf("only %d passed before the first probe", answered[0])
+	}
+	knownbug.Expect(t, "A1010", symptom)
 }
