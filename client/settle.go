@@ -65,8 +65,13 @@ func isRecorded(err error) bool {
 	if answered(err) {
 		return true
 	}
-	word, rest, _ := strings.Cut(err.Error(), " ")
-	return word == "WRONGTYPE" || word == "ERR" && !strings.HasPrefix(rest, "request ID") && !classify(err).retry
+	reply, fromNode := err.(redis.Error)
+	if !fromNode || classify(err).retry {
+		return false
+	}
+	word, rest, _ := strings.Cut(reply.Error(), " ")
+	refusals := []string{"NOAUTH", "WRONGPASS", "NOPERM", "OOM", "EXPIRED", "CROSSSLOT", "NOSCRIPT"}
+	return !slices.Contains(refusals, word) && !strings.HasPrefix(rest, "request ID")
 }
 
 // settleInTime is for a write in doubt whose last attempt got a final error. That speaks only of its own attempt.

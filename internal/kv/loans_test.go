@@ -49,7 +49,7 @@ func (c *cities) send(req Request) []byte { return c.of(req.Slot).submit(req) }
 // prepareAnywhere takes a command, or a transaction whose commands are separated by semicolons.
 func prepareAnywhere(words []string) (Request, []byte) {
 	if slices.Contains(words, ";") {
-		t := Transaction{MaySpan: true}
+		var t Transaction
 		for command := range strings.SplitSeq(strings.Join(words, "\x00"), "\x00;\x00") {
 			t.Queue(toArgs(strings.Split(command, "\x00")...))
 		}

@@ -228,7 +228,9 @@ func (r *Rules) check(name string, spec *Spec, args [][]byte, steps *int) (furth
 // Check judges any command, name first. For ONCE that is the command which it wraps, whose name it then returns.
 func (r *Rules) Check(args [][]byte) (_ Denial, name string) {
 	if is(args[0], "once") && len(args) > 2 {
-		args = args[2:]
+		if args = args[2:]; r.allowsSettling(args) {
+			return Allowed, Fold(args[0])
+		}
 	}
 	spec, steps := Lookup(args[0]), 0
 	if is(args[0], watchSpec.Name) {
@@ -243,6 +245,12 @@ func (r *Rules) Check(args [][]byte) (_ Denial, name string) {
 		return Allowed, name
 	}
 	return r.check(name, spec, args, &steps), name
+}
+
+// allowsSettling takes what ONCE wraps. A pop of no element only uses its ID up, as any write of that key could.
+func (r *Rules) allowsSettling(args [][]byte) bool {
+	return len(args) == 3 && is(args[0], "lpop") && string(args[2]) == "0" &&
+		slices.ContainsFunc(r.selectors, func(s selector) bool { return s.allowsKey(args[1], toWrite, new(int)) })
 }
 
 // describesClient reports whether a command only says what its client is. No rule refuses such a command, as none refuses HELLO.

@@ -37,4 +37,10 @@ func TestTheCompanionSettlesAWriteInDoubt(t *testing.T) {
 	if err := stock.Do(t.Context(), delayed.Args()...).Err(); err == nil {
 		t.Error("the write ran after it was settled")
 	}
+
+	failed := redis.NewCmd(t.Context(), "ONCE", requestid.New(), "EVAL", "return redis.error_reply('SOLDOUT no seat')", 1, "count")
+	failed.SetErr(client.ErrUnknown)
+	if first := stock.Do(t.Context(), failed.Args()...).Err(); companion.Settle(t.Context(), failed).Err() != first {
+		t.Errorf("a write that had got %q was not settled as that", first)
+	}
 }
