@@ -38,12 +38,10 @@ func (p *pipeline) startSpanning(r *request) bool {
 	return true
 }
 
-// releasePartners follows the reply to such a command. If that invites a resend, the requests behind it are refused too.
-func (p *pipeline) releasePartners(b *slotBatch, reply []byte, refused bool) {
+// releasePartners follows the reply to such a command.
+func (p *pipeline) releasePartners(b *slotBatch) {
 	for _, partner := range b.partners {
-		if p.removeBatch(partner); refused {
-			p.refuseSlot(partner, reply)
-		}
+		p.removeBatch(partner)
 		p.recycleBatch(partner)
 	}
 }
