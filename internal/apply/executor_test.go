@@ -44,7 +44,8 @@ func TestAReplicaStopsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		{Type: entry.Raise + 1, Version: level.First},
 		{Type: entry.SetIDLag + 1, Version: level.Fourth},
 		{Type: entry.Correct + 1, Version: level.Fifth},
-		{Type: entry.MarkCut + 1, Version: level.Newest},
+		{Type: entry.MarkCut + 1, Version: level.Sixth},
+		{Type: entry.Leap + 1, Version: level.Newest},
 	} {
 		executor, _ := NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
 		data := header.Append(entry.AppendWatchers(nil, nil))
