@@ -57,3 +57,28 @@ The write's reply does not wait for the post. If it did, a committed write would
 
 Posts go through the log after all, since nothing else settles a post whose leader has died. [X12](bugs/X12-messages-lost-in-silence.md) has the design. It closes the first three points that were left.
 From level 6, scripts and transactions publish [through an outbox](ordered-messages.md).
+
+## Clients that lose track of a subscription
+
+Libraries expect Redis's habits, and a node that serves every channel and closes subscribers has others. All that is said here of a library comes from its source, unless a run is named.
+
+**node-redis after the map changes** ([A1350](bugs/A1350-node-redis-hears-a-shard-channel-twice.md)). Its plain and cluster clients send the same bytes, so a fix must be harmless to the first. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Push `sunsubscribe`, as Redis does and the tester proposed | The plain client drops the channel for good. So does the cluster client, in effect, if the push crosses one of its `PING`s, which it takes the push for an answer to. |
+| Close, and answer the next `SSUBSCRIBE` with `MOVED` | The plain client drops all its listeners. |
+| Give that library a map of one node, so that a slot moves only when its node leaves the map | It would work in RESP2 too. But every such client loses its saved hop. And one that fetches the map during an outage would move its ordinary subscriptions, be refused, and forget them. |
+| Push `SMIGRATED` from the node to itself, and know the cluster client by its second `SSUBSCRIBE` | The library then waits for a moment with no command under way, without pausing. Under steady load it would fail them all after 5 s. |
+| Push `SMIGRATED` from the owner to the node, which pins the slot and loses no message | The node cannot see the client fetch the map, so it would push every second, and stall the client's commands at the owner each time. |
+| Push `SMIGRATED` from the node to the owner | Chosen. It loses the messages of a few milliseconds, and leaves a subscription behind. |
+
+Two nodes often push at the same moment, when a third has come back. The library fails on the second push while it connects to that third, which one of three runs showed. So each push is repeated once.
+
+**ioredis after a refusal** ([A1351](bugs/A1351-ioredis-forgets-its-subscriptions.md)). It remembers only what its last connection confirmed.
+
+| Option | Why not |
+| --- | --- |
+| Let every subscription wait out a fault, as socket.io's do | With `socketTimeout`, which it needs to leave a dead machine, ioredis closes such a connection by itself, and forgets. Cluster clients would be held at a node that is cut off. |
+| Confirm and then close, for every client | node-redis fetches the map only while its attempts to reconnect fail, so it would stay at a node that is cut off. All other libraries would lose a true error and gain nothing. |
+| Confirm and then close, for ioredis's plain client | Chosen. |

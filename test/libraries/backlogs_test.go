@@ -18,19 +18,27 @@ import (
 
 // No job may end as failed, and the ways out must work.
 func TestBullMQWorksOffBacklogsThatItWouldTakeAtOnce(t *testing.T) {
+	knownbug.Expect(t, "S403", refusedChores(t, "removeOldJobs", "recoverStalledJobs"))
+}
+
+func TestBullMQDrainsALongQueue(t *testing.T) {
+	knownbug.Expect(t, "A1354", refusedChores(t, "drain"))
+}
+
+// refusedChores runs some of those in backlogs.cjs.
+func refusedChores(t *testing.T, chores ...string) (symptom error) {
 	labtest.FullOnly(t)
 	c := labtest.Start(t, lab.Options{Nodes: 3, Groups: 1, Direct: true})
 	ctx, stop := context.WithTimeout(t.Context(), 4*patience)
 	defer stop()
-	backlogs := program(ctx, c, "node", "backlogs.cjs")
+	backlogs := program(ctx, c, "node", append([]string{"backlogs.cjs"}, chores...)...)
 	backlogs.Stderr = t.Output()
 	refusals, err := backlogs.Output()
 	must(t, err)
-	var symptom error
 	if len(refusals) > 0 {
 		symptom = fmt.Errorf("%q", refusals)
 	}
-	knownbug.Expect(t, "S403", symptom)
+	return symptom
 }
 
 // refusals is a logger for asynq, which keeps the first warning of too much work.

@@ -7,7 +7,7 @@ import (
 
 // Client is what one client has shown of itself. RESET does not undo that. The zero value is ready.
 type Client struct {
-	// Standalone says that it has sent what only ioredis's plain client sends.
+	// Standalone says that it has asked for notices of maintenance, as only the plain one of ioredis's clients does.
 	Standalone bool
 	// UsesSlotMap says that it has asked for the map, or sent READONLY.
 	UsesSlotMap bool

@@ -23,6 +23,7 @@ const (
 type listener struct {
 	topics   []kv.Topic // sorted
 	patterns []kv.Topic // the part of those that are patterns
+	bytes    int        // that the topics count for
 	after    kv.Mark
 	// misplaced says that the slot was another node's when the client last subscribed: see slotHasLeft.
 	misplaced bool
@@ -98,7 +99,7 @@ func (s *Subscriber) fetch(l *listener, sent kv.Request) {
 		switch failed := resp.ErrorWord(reply) != nil; {
 		case look != l.look, failed && !bytes.Equal(sent.Body, look.Body):
 		case failed && (sent.Parks && len(l.flights) == 1 || !compat.InvitesResend(resp.ErrorWord(reply))) || !s.mayHear(l) || s.slotHasLeft(l):
-			s.host.Dismiss(false)
+			s.dismiss()
 		case failed:
 			s.noteFailed(l, reply)
 			s.listen(l)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
-	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
 )
@@ -13,8 +12,9 @@ import (
 type Host interface {
 	Now() time.Duration
 	Client() Client
-	// Slots returns the node's table of them, and for each group whether the slot map gives its slots to this node.
-	Slots() (table *cluster.SlotTable, owns []bool)
+	Slots() SlotMap
+	// Random returns a number that is unlikely to come twice.
+	Random() int64
 	// Attendee names the connection to other nodes.
 	Attendee() kv.Attendee
 	// UseAudience lends the one that all the node's sessions share, to one at a time.
@@ -76,6 +76,10 @@ type Subscriber struct {
 	// checkedBy are the rules that all the topics were last found to keep to, unless one has been added since.
 	checkedBy *kv.Rules
 
+	// moved has the topics that the client was told are elsewhere, and whether it was told twice: see slotmap.go.
+	moved map[kv.Topic]bool
+
+	asking  asking
 	leaving *leaving
 	// caughtUp has the slots whose listeners have caught up since the last ExpectMessages.
 	caughtUp map[uint16]bool
@@ -88,7 +92,7 @@ const checkEvery = time.Second
 
 // New returns a Subscriber with no topics.
 func New(host Host) *Subscriber {
-	return &Subscriber{host: host, since: map[kv.Topic]kv.Mark{}, listeners: map[uint16]*listener{}}
+	return &Subscriber{host: host, since: map[kv.Topic]kv.Mark{}, listeners: map[uint16]*listener{}, moved: map[kv.Topic]bool{}}
 }
 
 // HasTopics takes nil.
@@ -122,7 +126,7 @@ func (s *Subscriber) Advance(closing bool) {
 
 // WakeAt returns when Advance is next due, or zero if it is not.
 func (s *Subscriber) WakeAt() (at time.Duration) {
-	for _, due := range [...]time.Duration{s.checkAt, s.resumeAt, s.attendAt, s.leaving.wakeAt()} {
+	for _, due := range [...]time.Duration{s.checkAt, s.resumeAt, s.attendAt, s.asking.closeAt, s.leaving.wakeAt()} {
 		if at == 0 || due != 0 && due < at {
 			at = due
 		}
@@ -134,48 +138,22 @@ func (s *Subscriber) WakeAt() (at time.Duration) {
 func (s *Subscriber) check(closing bool) {
 	now := s.host.Now()
 	switch shared, lacked := s.host.Burden(s.bytes); {
+	case s.asking.closeAt != 0 && now >= s.asking.closeAt:
+		s.checkAt, s.asking.closeAt = 0, 0
+		s.host.Dismiss(false)
 	case len(s.since) == 0:
 		s.checkAt = 0
 	case closing:
 		s.UnsubscribeAll()
-	case !shared && !s.followsSlotMap():
+	case !shared && s.following() == compat.StaysAnywhere:
 		s.checkAt = 0
 	case now < s.checkAt:
-	case lacked, s.checkAt != 0 && s.hasSlotElsewhere():
-		s.host.Dismiss(false)
+	case lacked:
+		s.dismiss()
 	default:
+		if s.checkAt != 0 {
+			s.followSlotMap()
+		}
 		s.checkAt = now + checkEvery
 	}
-}
-
-func (s *Subscriber) followsSlotMap() bool {
-	if s.shards == 0 {
-		return false
-	}
-	client := s.host.Client()
-	return client.FollowsSlotMap(client.Name)
-}
-
-// listensElsewhere reports whether the client will subscribe to a slot's channels at another node.
-func (s *Subscriber) listensElsewhere(slot uint16) bool {
-	if !s.followsSlotMap() {
-		return false
-	}
-	table, owns := s.host.Slots()
-	return !owns[table.GroupOf(int(slot))]
-}
-
-func (s *Subscriber) hasSlotElsewhere() bool {
-	for slot := range s.listeners {
-		if s.listensElsewhere(slot) {
-			return true
-		}
-	}
-	return false
-}
-
-// slotHasLeft is asked before each delivery. It spares a subscription that was misplaced from the
-// start, which lasts until the next check, so that a client whose map differs from this node's still gets messages.
-func (s *Subscriber) slotHasLeft(l *listener) bool {
-	return !l.misplaced && s.listensElsewhere(l.look.Slot)
 }

@@ -18,17 +18,17 @@ import (
 // parked for the messages after the last that it got. Marks only rise, so none comes twice or out of order.
 
 const (
-	// maxSubscribedBytes bounds a connection's topics, each of which counts as topicOverhead more than its name.
-	maxSubscribedBytes = 56 << 10
-	topicOverhead      = 32
-	// MaxUnsentMessages is how many bytes a subscriber may leave untaken before it is cut off.
+	// maxSlotBytes bounds a connection's topics in one slot, which one look must name. Each counts as topicOverhead more than its name.
+	maxSlotBytes  = 56 << 10
+	topicOverhead = 32
+	// MaxUnsentMessages is how many bytes a subscriber may leave untaken before it is cut off. It also bounds all its topics.
 	MaxUnsentMessages = 8 << 20
 )
 
 var (
 	// ReplyLongChannel refuses a name or a pattern.
 	ReplyLongChannel   = resp.AppendError(nil, fmt.Sprintf("ERR a channel's name may be up to %d bytes, and a pattern up to %d", kv.MaxChannel, kv.MaxPattern))
-	replyTooManyTopics = resp.AppendError(nil, "ERR a connection's channels and patterns may come to 56 KiB, with 32 bytes more for each; use another connection")
+	replyTooManyTopics = resp.AppendError(nil, "ERR a connection's channels and patterns may come to 56 KiB, and its shard channels to that in each slot and to 8 MiB in all, with 32 bytes more for each; use another connection")
 )
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
@@ -62,25 +62,35 @@ func (s *Subscriber) appendPush(b []byte, more int, words ...string) []byte {
 	return b
 }
 
-func (s *Subscriber) appendCount(b []byte, kind kv.Topic) []byte {
+// countOf is the number of subscriptions that the reply about a kind of topic gives.
+func (s *Subscriber) countOf(kind kv.Topic) int64 {
 	if kind == kv.ShardChannel {
-		return resp.AppendInt(b, int64(s.shards))
+		return int64(s.shards)
 	}
-	return resp.AppendInt(b, int64(len(s.since)-s.shards))
+	return int64(len(s.since) - s.shards)
+}
+
+// confirm appends the reply for one topic of a subscription. It counts so many more than the connection has.
+func (s *Subscriber) confirm(b []byte, topic kv.Topic, more int) []byte {
+	return resp.AppendInt(s.appendPush(b, 1, wordFor(topic.Kind(), "subscribe"), topic.Name()), s.countOf(topic.Kind())+int64(more))
 }
 
 // Topics returns those that a command to subscribe names, and the memory that they take, or else the command's refusal.
 func (s *Subscriber) Topics(kind kv.Topic, names [][]byte) (topics []kv.Topic, size int, refusal []byte) {
-	added := 0
+	total, bySlot := s.bytes, map[uint16]int{}
 	for _, name := range names {
 		if len(name) > kv.MaxChannel || kind == kv.AnyPattern && len(name) > kv.MaxPattern {
 			return nil, 0, ReplyLongChannel
 		}
 		topic := kind + kv.Topic(name)
-		if size += sizeOfTopic(topic); s.since[topic] == "" {
-			added += sizeOfTopic(topic)
+		slot := topic.Slot()
+		if l := s.listeners[slot]; l != nil && bySlot[slot] == 0 {
+			bySlot[slot] = l.bytes
 		}
-		if topics = append(topics, topic); max(size, s.bytes+added) > maxSubscribedBytes {
+		if size += sizeOfTopic(topic); s.since[topic] == "" {
+			total, bySlot[slot] = total+sizeOfTopic(topic), bySlot[slot]+sizeOfTopic(topic)
+		}
+		if topics = append(topics, topic); total > MaxUnsentMessages || bySlot[slot] > maxSlotBytes {
 			return nil, 0, replyTooManyTopics
 		}
 	}
@@ -89,7 +99,7 @@ func (s *Subscriber) Topics(kind kv.Topic, names [][]byte) (topics []kv.Topic, s
 
 // Subscribe takes the present mark of each topic's slot. Whatever is published once the client has its own reply will follow that.
 func (s *Subscriber) Subscribe(topics []kv.Topic, marks map[uint16]kv.Mark) (reply []byte) {
-	s.checkedBy = nil
+	s.checkedBy, s.asking.taken = nil, true
 	for _, topic := range topics {
 		slot := topic.Slot()
 		if s.listeners[slot] == nil {
@@ -99,8 +109,10 @@ func (s *Subscriber) Subscribe(topics []kv.Topic, marks map[uint16]kv.Mark) (rep
 			s.since[topic], l.topics = mark, append(l.topics, topic)
 			l.upTo = min(cmp.Or(l.upTo, mark), mark)
 			s.count(topic, 1)
+		} else {
+			s.noteReturn(topic, mark)
 		}
-		reply = s.appendCount(s.appendPush(reply, 1, wordFor(topic.Kind(), "subscribe"), topic.Name()), topic.Kind())
+		reply = s.confirm(reply, topic, 0)
 	}
 	for _, slot := range slices.Sorted(maps.Keys(marks)) {
 		slices.Sort(s.listeners[slot].topics)
@@ -115,6 +127,7 @@ func (s *Subscriber) count(topic kv.Topic, change int) {
 		s.shards += change
 	}
 	s.bytes += change * sizeOfTopic(topic)
+	s.listeners[topic.Slot()].bytes += change * sizeOfTopic(topic)
 	s.host.Hold(change * sizeOfTopic(topic))
 	s.host.UseAudience(func(a *Audience) { a.add(topic, int64(change)) })
 	s.attend(topic, change > 0)
@@ -132,10 +145,12 @@ func (s *Subscriber) Unsubscribe(kind kv.Topic, names [][]byte, deadline time.Du
 	}
 	word := wordFor(kind, "unsubscribe")
 	if len(topics) == 0 {
-		return s.appendCount(resp.AppendNull(s.appendPush(nil, 2, word)), kind)
+		return resp.AppendInt(resp.AppendNull(s.appendPush(nil, 2, word)), s.countOf(kind))
 	}
 	return s.afterCatchingUp(topics, later, &leaving{deadline: deadline, run: func() (reply []byte) {
-		s.unsubscribe(topics, func(topic kv.Topic) { reply = s.appendCount(s.appendPush(reply, 1, word, topic.Name()), kind) })
+		s.unsubscribe(topics, func(topic kv.Topic) {
+			reply = resp.AppendInt(s.appendPush(reply, 1, word, topic.Name()), s.countOf(kind))
+		})
 		return reply
 	}})
 }
@@ -145,6 +160,7 @@ func (s *Subscriber) unsubscribe(topics []kv.Topic, after func(kv.Topic)) {
 	for _, topic := range topics {
 		if s.since[topic] != "" {
 			delete(s.since, topic)
+			delete(s.moved, topic)
 			s.count(topic, -1)
 			slots = append(slots, topic.Slot())
 		}

@@ -109,8 +109,9 @@ type Cluster struct {
 	Groups int
 	// SharesZone means that a client's slot map may name another node beside this one.
 	SharesZone bool
-	// Owns says, for each group, whether the slot map gives its slots to this node.
-	Owns []bool
+	// Owners has, for each group, the address of the node that the slot map gives its slots to. Address is this node's.
+	Owners  []string
+	Address string
 	// Self is this node, and Listed those that a client's slot map may name. Of those, one CountsUnlisted: see pubsub/attendance.go.
 	Self           cluster.NodeID
 	Listed         []cluster.NodeID

@@ -11,10 +11,12 @@ import (
 const (
 	// maxPostBytes ends the messages of a pipeline that travel together.
 	maxPostBytes = 64 << 10
+	// maxMessage leaves room for other messages, on a board and among a subscriber's unsent ones.
+	maxMessage = pubsub.MaxUnsentMessages / 2
 )
 
 var (
-	replyLongMessage = errorf("ERR a message may be up to 1 MiB")
+	replyLongMessage = errorf("ERR a message may be up to 4 MiB, or 1 MiB in a transaction")
 	replyPostInDoubt = errorf("UNKNOWN the message may or may not have been published; if you send it again, it may arrive twice")
 )
 
@@ -24,7 +26,7 @@ func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 		case !s.permits(args[0], auth.Write):
 		case len(args[1]) > kv.MaxChannel:
 			s.refuse(args[0], pubsub.ReplyLongChannel)
-		case len(args[2]) > kv.MaxValue:
+		case len(args[2]) > maxMessage, len(args[2]) > kv.MaxValue && s.inMulti():
 			s.refuse(args[0], replyLongMessage)
 		case !s.inMulti():
 			topic := kind + kv.Topic(args[1])

@@ -2,6 +2,8 @@ package session
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/knownbug"
@@ -16,7 +18,9 @@ type mappedDriver struct {
 
 func (d *mappedDriver) Cluster() *Cluster {
 	view := d.driver.Cluster()
-	view.Owns = []bool{!d.elsewhere}
+	if view.Address, view.Owners = "here:1", []string{"here:1"}; d.elsewhere {
+		view.Owners[0] = "there:2"
+	}
 	return view
 }
 
@@ -75,4 +79,83 @@ func TestAnOlderIORedisGetsNoMessageFromAFormerOwner(t *testing.T) {
 		symptom = errors.New("the former owner goes on delivering, beside the new one")
 	}
 	knownbug.Expect(t, "A222", symptom)
+}
+
+// nodeRedis returns a driver whose client has greeted the node as that library does, and has subscribed to some shard channels.
+func nodeRedis(t *testing.T, protocol string, channels ...string) (*mappedDriver, *boardDriver) {
+	d := &mappedDriver{driver: drive(t)}
+	d.session = New(d, d, Options{}, d.now)
+	board := &boardDriver{driver: d.driver, board: kv.NewBoard(nil, nil)}
+	d.send(NeedsInput, "HELLO "+protocol, "CLIENT SETINFO LIB-NAME node-redis", "CLIENT MAINT_NOTIFICATIONS ON")
+	for _, channel := range channels {
+		d.send(NeedsInput, "SSUBSCRIBE "+channel)
+		board.answer()
+	}
+	d.output()
+	return d, board
+}
+
+// pushes returns the words that come in the next few checks.
+func (d *mappedDriver) pushes() string {
+	for range 5 {
+		d.wait(checkBlockedEvery)
+	}
+	return strings.Join(strings.Fields(d.output()), " ")
+}
+
+// A1350.
+func TestNodeRedisIsToldWhereItsShardChannelHasGone(t *testing.T) {
+	d, board := nodeRedis(t, "3", "city")
+	if got := d.pushes(); got != "" {
+		t.Fatalf("at the slot's owner it got %q", got)
+	}
+	d.elsewhere = true
+	const push = ">3 $9 SMIGRATED :0 *1 *3 $6 here:1 $7 there:2 $7 0-16383"
+	if got := d.pushes(); got != push+" "+push {
+		t.Errorf("it got %q", got)
+	}
+	board.serve(kv.Post(kv.ShardChannel+"city", []byte("text")))
+	if board.answer(); d.closed || !strings.Contains(d.output(), "text") {
+		t.Error("a plain client, which ignores the push, hears no more")
+	}
+}
+
+func TestNodeRedisComesBackToNoMessageThatItHeardElsewhere(t *testing.T) {
+	d, board := nodeRedis(t, "3", "city")
+	d.elsewhere = true
+	d.pushes()
+	board.serve(kv.Post(kv.ShardChannel+"city", []byte("early")))
+	slow := d.calls
+	d.elsewhere, d.calls = false, nil
+	d.send(NeedsInput, "SSUBSCRIBE city")
+	board.answer()
+	board.serve(kv.Post(kv.ShardChannel+"city", []byte("late")))
+	d.calls = append(slow, d.calls...)
+	board.settleDown()
+	if got := d.output(); strings.Contains(got, "early") || strings.Count(got, "late") != 1 {
+		t.Errorf("it got %q", got)
+	}
+	if d.elsewhere = true; !strings.Contains(d.pushes(), "SMIGRATED") {
+		t.Error("it is not told of the next move")
+	}
+}
+
+func TestTheChannelOfASocketIONamespaceStaysWhereItIsCounted(t *testing.T) {
+	const namespace = "socket.io#/#"
+	d, _ := nodeRedis(t, "3", namespace, "city")
+	d.elsewhere = true
+	slot := (kv.ShardChannel + namespace).Slot()
+	if got, want := d.pushes(), fmt.Sprintf(" 0-%d,%d-16383", slot-1, slot+1); !strings.HasSuffix(got, want) {
+		t.Errorf("it got %q", got)
+	}
+}
+
+func TestNodeRedisLeavesAFormerOwnerInRESP2(t *testing.T) {
+	d, _ := nodeRedis(t, "2", "city")
+	d.elsewhere = true
+	var symptom error
+	if d.pushes() == "" && !d.closed {
+		symptom = errors.New("nothing tells the client, so the former owner goes on delivering")
+	}
+	knownbug.Expect(t, "A1350", symptom)
 }

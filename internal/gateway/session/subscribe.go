@@ -30,10 +30,12 @@ func (h subscriberHost) Client() pubsub.Client {
 	return client
 }
 
-func (h subscriberHost) Slots() (table *cluster.SlotTable, owns []bool) {
+func (h subscriberHost) Slots() pubsub.SlotMap {
 	view := h.s.host.Cluster()
-	return view.Slots, view.Owns
+	return pubsub.SlotMap{Table: view.Slots, Owners: view.Owners, Self: view.Address}
 }
+
+func (h subscriberHost) Random() int64 { return int64(h.s.host.Jitter(time.Hour)) }
 
 func (h subscriberHost) Attendee() kv.Attendee {
 	origin := h.s.host.Origin()
@@ -83,7 +85,13 @@ func subscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
 		}
 		looks := looksForMarks(topics)
 		patient := len(looks) == 1 && compat.IsSocketIOs(topics[0])
-		s.subscribing = &request{data: looks[0], held: size, patient: patient, task: func(r *request) { s.subscribe(r, topics, looks) }}
+		var confirmation []byte
+		if !patient && s.client.SubscribesAsPlain(s.name) || s.subscriber.IsLost() {
+			if confirmation = s.subscriber.Await(topics); s.subscriber.IsLost() {
+				return confirmation
+			}
+		}
+		s.subscribing = &request{data: looks[0], held: size, patient: patient, notRun: confirmation, task: func(r *request) { s.subscribe(r, topics, looks) }}
 		s.commands.Add(size)
 		s.submit(s.subscribing)
 		return nil
@@ -152,6 +160,7 @@ func (s *Session) dismiss(atOnce bool) {
 
 func (s *Session) advanceSubscriber() {
 	if r := s.subscribing; r != nil && r.state == answered {
+		s.subscriber.Answered(resp.ErrorWord(r.reply) == nil)
 		if s.subscribing = nil; compat.InvitesResend(resp.ErrorWord(r.reply)) {
 			s.dismiss(false) // some libraries read no reply to SUBSCRIBE, and would wait for ever
 		}

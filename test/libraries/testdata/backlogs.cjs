@@ -1,4 +1,4 @@
-// Gives BullMQ two backlogs that its own scripts would take at once: old jobs to remove, and the jobs of a dead worker.
+// Gives BullMQ the named backlogs, which its own scripts would take at once: old jobs, the jobs of a dead worker, or a queue to drain.
 // It prints each that is refused, and then takes the way out that docs/clients.md gives.
 const assert = require("node:assert");
 const { setTimeout: sleep } = require("node:timers/promises");
@@ -56,4 +56,14 @@ async function recoverStalledJobs() {
   }
 }
 
-removeOldJobs().then(recoverStalledJobs).then(() => process.exit(0));
+async function drain() {
+  const queue = await queueWith("{waiting}", 4000, (queue, ids) => redis.sadd(queue.toKey("added"), ids));
+  await redis.lpush(queue.toKey("wait"), await redis.smembers(queue.toKey("added")));
+  await queue.drain().catch((error) => (error.message.includes("too much work") ? console.log("drain was refused") : fail(error)));
+  while ((await queue.getWaitingCount()) > 0) await queue.clean(0, 1000, "wait");
+}
+
+(async () => {
+  for (const chore of process.argv.slice(2)) await { removeOldJobs, recoverStalledJobs, drain }[chore]();
+  process.exit(0);
+})();
