@@ -11,12 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage"
 )
 
 // A ledger has a record for each key that the import has met on both sides, and an intent for each write that
 // may be in flight. The import changes a key only if its record explains what the target holds.
 // It has a tombstone for each key that it has seen leave both sides. A later record overrides that.
-type ledger struct{ db *pebble.DB }
+type ledger struct{ db *storage.ToolDB }
 
 const (
 	headerRecord    = "header"
@@ -38,10 +39,6 @@ func recordName(key string) []byte { return entryName(keyPrefix, key) }
 
 func keyOf(prefix string, name []byte) string { return string(name[len(prefix)+2:]) }
 
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
 // openLedger opens or makes the ledger of an import from source. Only one process can have it open.
 // If it is of another source, that is an error, unless the new one is to take over.
 func openLedger(dir, source string, takeOver bool) (*ledger, error) {
@@ -49,7 +46,7 @@ func openLedger(dir, source string, takeOver bool) (*ledger, error) {
 		return nil, err
 	}
 	// A directory of its own keeps the store away from whatever else dir holds.
-	db, err := pebble.Open(dir+"/ledger", &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	db, err := storage.OpenToolDB(dir+"/ledger", &pebble.Options{})
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the state in %s, which another import may be using: %w", dir, err)
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,6 +17,9 @@ import (
 // scratchBufferBytes is the size of a Scratch's write buffer, and of its block cache.
 const scratchBufferBytes = 64 << 20
 
+// deadKeyTime is about how long a scan takes to pass an old version of a key, or a deletion.
+const deadKeyTime = 50 * time.Nanosecond
+
 // ErrBadSnapshot is the fault of a stream, and not of the disk that it is loaded onto.
 var ErrBadSnapshot = errBadSnapshot
 
@@ -24,15 +29,17 @@ type Scratch struct {
 	// Progress is the snapshot's. Whoever applies later entries sets Applied.
 	wal.Progress
 
-	db      *pebble.DB
+	db      *ToolDB
 	value   []byte
 	failure error // the first, of a change
+
+	// wasted is about how long scans have spent on dead keys since those were last dropped, which took dropping.
+	wasted, dropping time.Duration
+	crowded          *pebble.KeyRange // that of the scan which made the first exceed the second
 }
 
-func openScratch(dir string) (*pebble.DB, error) {
-	return pebble.Open(dir, &pebble.Options{
-		DisableWAL: true, ErrorIfExists: true, MemTableSize: scratchBufferBytes, CacheSize: 3 * scratchBufferBytes, Logger: quietLogger{pebble.DefaultLogger},
-	})
+func openScratch(dir string) (*ToolDB, error) {
+	return OpenToolDB(dir, &pebble.Options{DisableWAL: true, ErrorIfExists: true, MemTableSize: scratchBufferBytes, CacheSize: 3 * scratchBufferBytes})
 }
 
 // GatherScratch fills a new directory as Regroup fills a group.
@@ -71,9 +78,9 @@ func LoadScratch(dir string, snapshot io.Reader) (*Scratch, error) {
 			return err
 		}
 		defer batch.Reset()
-		return batch.Commit(pebble.NoSync)
+		return db.Apply(batch, pebble.NoSync)
 	})
-	if err = cmp.Or(err, batch.Commit(pebble.NoSync)); err != nil {
+	if err = cmp.Or(err, db.Apply(batch, pebble.NoSync)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -92,16 +99,24 @@ func (s *Scratch) Get(key []byte) (value []byte, found bool, _ error) {
 }
 
 // Set implements kv.Store.
-func (s *Scratch) Set(key, value []byte) {
-	s.failure = cmp.Or(s.failure, s.db.Set(key, value, pebble.NoSync))
-}
+func (s *Scratch) Set(key, value []byte) { s.changed(s.db.Set(key, value, pebble.NoSync)) }
 
 // Delete implements kv.Store.
-func (s *Scratch) Delete(key []byte) { s.failure = cmp.Or(s.failure, s.db.Delete(key, pebble.NoSync)) }
+func (s *Scratch) Delete(key []byte) { s.changed(s.db.Delete(key, pebble.NoSync)) }
 
 // DeleteRange implements kv.Store.
 func (s *Scratch) DeleteRange(start, end []byte) {
-	s.failure = cmp.Or(s.failure, s.db.DeleteRange(start, end, pebble.NoSync))
+	s.changed(s.db.DeleteRange(start, end, pebble.NoSync))
+}
+
+// changed drops dead keys once they have cost scans as much time as that last took, so it at most doubles their cost.
+// Pebble keeps every version of a key in its write buffer, and a log that lists what it updates would take the square of its length.
+func (s *Scratch) changed(err error) {
+	if s.failure = cmp.Or(s.failure, err); s.failure == nil && s.crowded != nil {
+		began := time.Now()
+		s.failure = s.db.dropDead(s.crowded.Start, s.crowded.End)
+		s.wasted, s.dropping, s.crowded = 0, time.Since(began), nil
+	}
 }
 
 // Scan implements kv.Store.
@@ -110,8 +125,14 @@ func (s *Scratch) Scan(start, end []byte, visit func(key, value []byte) bool) er
 	if err != nil {
 		return err
 	}
-	for more := keys.First(); more && visit(keys.Key(), keys.Value()); {
+	live := uint64(1) // the last that it meets
+	for more := keys.First(); more && visit(keys.Key(), keys.Value()); live++ {
 		more = keys.Next()
+	}
+	if met := keys.Stats().InternalStats.PointCount; met > live {
+		if s.wasted += time.Duration(met-live) * deadKeyTime; s.wasted > max(s.dropping, 10*time.Millisecond) && s.crowded == nil {
+			s.crowded = &pebble.KeyRange{Start: slices.Clone(start), End: slices.Clone(end)}
+		}
 	}
 	return cmp.Or(keys.Close(), s.failure)
 }
