@@ -161,7 +161,12 @@ groups:
           summary: "the TLS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
 
       - alert: HoldfastHistoryStale
-        expr: min(holdfast_history_age_seconds) > 30
+        # A node forgets the age when it restarts. If all have, the age goes on from their last reports, for up to a day.
+        expr: |
+          (
+            min(holdfast_history_age_seconds)
+            or time() - max(max_over_time((timestamp(holdfast_history_age_seconds) - holdfast_history_age_seconds)[1d:1m])) < 86400
+          ) > 30
         for: 1m
         labels: {severity: page}
         annotations:

@@ -137,6 +137,19 @@ tests:
           - exp_labels: {severity: ticket, peer: n1}
             exp_annotations: {summary: n1 lacks 15MiB of log and is not gaining; run holdfast doctor --lines}
 
+  - name: a history stays stale when the nodes restart, until a day has passed
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_history_age_seconds{instance="n0"}', values: '0x5 60+60x4 stale'}
+    alert_rule_test:
+      - alertname: HoldfastHistoryStale
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: the continuous backup is 15m 0s old; see the output of holdfast backup --follow}
+      - alertname: HoldfastHistoryStale
+        eval_time: 24h10m
+
   - name: a history is as old as the node that heard of it last says
     interval: 1m
     input_series:

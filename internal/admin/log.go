@@ -61,8 +61,16 @@ func (h *handler) log(w http.ResponseWriter, r *http.Request) {
 	_ = history.WriteAnswers(&stream{ctx: r.Context(), response: w}, answers) // the reader notices a stream that breaks off
 }
 
-func (s scrape) history(report *historyReport) {
-	if report != nil && time.Since(report.at) < historyReportLife {
-		s.gauge("history_age_seconds", "How far back the latest moment is that a continuous backup can restore, as far as this node has heard.", (report.age + time.Since(report.at)).Seconds())
+// historyAge is zero unless a continuous backup has called lately.
+func (h *handler) historyAge() time.Duration {
+	if report := h.historyReport.Load(); report != nil && time.Since(report.at) < historyReportLife {
+		return report.age + time.Since(report.at)
+	}
+	return 0
+}
+
+func (s scrape) history(age time.Duration) {
+	if age != 0 {
+		s.gauge("history_age_seconds", "How far back the latest moment is that a continuous backup can restore, as far as this node has heard.", age.Seconds())
 	}
 }

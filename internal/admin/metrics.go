@@ -64,7 +64,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.load(status.Load)
 	s.secrets(status.Secrets)
 	s.disk(status)
-	s.history(c.historyReport.Load())
+	s.history(status.HistoryAge)
 	s.counter("log_lines_dropped_total", "Lines of the node's log that standard error was too slow for.", status.DroppedLogLines)
 	s.gauge("address_troubles", "Names that the node cannot resolve, and addresses that it cannot listen on or send to.", float64(len(status.Troubles)))
 	s.gauge("sick", "1 if the node works far worse than the nodes around it, or lately did.", oneIf(status.Sickness.Kind != ""))

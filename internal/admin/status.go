@@ -48,7 +48,7 @@ func (h *handler) sample() *sample {
 	h.firstLook = cmp.Or(h.firstLook, s.begun)
 	s.isEarly = s.begun.Sub(h.firstLook) < confirmationTime
 	s.status = &api.Status{
-		Status: h.Node.Status(), Clients: h.ClientStats(), Secrets: h.Secrets(),
+		Status: h.Node.Status(), Clients: h.ClientStats(), Secrets: h.Secrets(), HistoryAge: h.historyAge(),
 		Version: h.Version, Uptime: time.Since(h.started), Roster: api.Roster(h.Node.Topology().Cluster), Notify: h.Node.Topology().Cluster.Notify.String(),
 	}
 	if h.DroppedLogLines != nil {

@@ -25,6 +25,8 @@ type Status struct {
 	// Notify is that file's notify_keyspace_events.
 	Notify  string  `json:"notify_keyspace_events,omitempty"`
 	Secrets Secrets `json:"secrets"`
+	// HistoryAge is how far back the latest moment is that a continuous backup can restore, or zero if none has called.
+	HistoryAge time.Duration `json:"history_age_ns,omitempty"`
 	// DroppedLogLines counts the lines that standard error was too slow for.
 	DroppedLogLines uint64 `json:"dropped_log_lines,omitempty"`
 }

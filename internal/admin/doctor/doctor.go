@@ -130,6 +130,7 @@ func Diagnose(s *api.Survey) []Finding {
 	if len(r.findings) == 0 { // a fault may be why the leads moved, and is no time to move them back
 		r.piledLeads()
 	}
+	r.history()
 	r.hotGroups()
 	r.fullSlots()
 	r.floods()
