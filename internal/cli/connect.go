@@ -55,6 +55,7 @@ func (f clusterFlags) discover(user, password string) (config *cluster.Config, _
 		return nil, nil, err
 	}
 	client := api.NewUserClient(user, password, trust)
+	client.Authority = f.TLSCA
 	config, err = client.Discover(context.Background(), config, seeds) // it takes a few seconds at worst
 	return config, client, err
 }

@@ -1,6 +1,6 @@
 # H915. A rewind into its own history keeps the follower from starting again
 
-**State:** open.
+**State:** fixed.
 
 **Found by** a model that tested histories from outside, in a bucket. A directory does the same.
 
@@ -9,8 +9,8 @@ the place "is not empty, and is not a history", and exits. Nothing that was save
 
 **Cause.** The follower refuses any name beside `log` and `copies`, even where those two hold a sound history. Its message does not name the stray.
 
-**Test.** `TestARewindIntoItsHistoryDoesNotStopTheFollower` in `test/operations` is marked.
+**Fix.** A directory that has a segment may hold other files. One that has none is still refused, and the message names the stray.
 
-**What a user would see.** `backup --follow` refuses to start again, and says that its directory is not a history.
+**Cost.** None.
 
-**What it takes, and how often.** A rewind, a backup or any other file was put inside the history. Move it away.
+**Test.** `TestARewindIntoItsHistoryDoesNotStopTheFollower` in `test/operations` has lost its mark.

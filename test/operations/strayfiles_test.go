@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -26,9 +25,7 @@ func TestARewindIntoItsHistoryDoesNotStopTheFollower(t *testing.T) {
 	// A follower that accepts the directory would run for ever, so this one is of another cluster.
 	other := labtest.Start(t, lab.Options{Nodes: 1, Groups: 2, Direct: true})
 	said, err := holdfast.run(t, privileged(other, "backup", "--follow", "--out", dir)...)
-	var symptom error
 	if text := fmt.Sprint(said, err); !strings.Contains(text, "is of another cluster") {
-		symptom = fmt.Errorf("the follower did not recognise the history: %s", text)
+		t.Errorf("the follower did not recognise the history: %s", text)
 	}
-	knownbug.Expect(t, "H915", symptom)
 }

@@ -41,6 +41,8 @@ type Client struct {
 	http           *http.Client
 	trust          atomic.Pointer[tls.Config]
 	user, password string
+	// Authority, if it is set before the first call, is the file that trust came from. It is read again whenever a node's certificate is refused.
+	Authority string
 }
 
 // NewClient returns a client that uses TLS unless trust is nil. The password
@@ -54,7 +56,15 @@ func NewUserClient(user, password string, trust *tls.Config) *Client {
 	c := &Client{user: user, password: password}
 	c.trust.Store(trust)
 	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
-		return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: StepLimit}, Config: c.trust.Load()}).DialContext(ctx, network, address)
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: StepLimit}, Config: c.trust.Load()}
+		conn, err := dialer.DialContext(ctx, network, address)
+		if _, refused := errors.AsType[*tls.CertificateVerificationError](err); refused && c.Authority != "" {
+			if dialer.Config, _ = Trust(c.Authority); dialer.Config != nil { // a bad edit leaves the first error, and the old trust
+				c.SetTrust(dialer.Config)
+				return dialer.DialContext(ctx, network, address)
+			}
+		}
+		return conn, err
 	}
 	c.http = &http.Client{Transport: &http.Transport{DialTLSContext: dialTLS, IdleConnTimeout: 10 * time.Second, DisableCompression: true}}
 	return c

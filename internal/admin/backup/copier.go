@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,9 +39,12 @@ type copied struct {
 	err   error
 }
 
+// pruned is what a look at the stored history has found.
 type pruned struct {
-	last uint64
-	err  error
+	last    uint64
+	tracks  map[int]history.Track // as they were when it began
+	lacking map[int]string        // a file that is gone, for each of those that needs one
+	err     error
 }
 
 func newCopier(f *follower, o Options) *copier {
@@ -92,24 +96,47 @@ func (c *copier) isDue(t *history.Track) bool {
 	return t.Logged > max(t.Copy.Bytes, minLogPerCopy) || time.Since(time.UnixMilli(t.Copy.Saved)) > min(c.retention, maxCopyAge)
 }
 
-// prune counts the retention back from the last point, so a history that stands still loses nothing.
+// prune also checks that what the follower believes to be stored still is. It counts the
+// retention back from the last point, so a history that stands still loses nothing.
 func (c *copier) prune(ctx context.Context) error {
 	select {
 	case done := <-c.pruning:
 		if c.pruning = nil; done.last > c.recorder.Sequence { // this one stood still for so long that the other has pruned its next segment
 			return errRivalFollower(c.dir.SegmentPath(done.last))
 		} else if done.err != nil {
-			c.warnOnce("prune", "the history could not be pruned: %v", done.err)
+			c.warnOnce("prune", "the history could not be checked and pruned: %v", done.err)
 		}
+		c.forgetLost(done)
 	default:
 	}
 	if c.pruning == nil && c.reaches != 0 && time.Since(c.prunedAt) > min(c.retention/4, reportEvery) {
 		result, since := make(chan pruned, 1), c.reaches-c.retention.Milliseconds()
 		c.pruning, c.prunedAt = result, time.Now()
+		found, sequence := pruned{tracks: map[int]history.Track{}}, c.recorder.Sequence
+		for group, t := range c.recorder.Tracks {
+			found.tracks[group] = *t
+		}
 		c.helpers.Go(func() {
-			last, err := c.dir.Prune(ctx, since, uint64(c.retention/roundEvery))
-			result <- pruned{last, err}
+			var unlisted error
+			found.lacking, unlisted = c.dir.Lacks(found.tracks, sequence)
+			found.last, found.err = c.dir.Prune(ctx, since, uint64(c.retention/roundEvery))
+			found.err = cmp.Or(unlisted, found.err)
+			result <- found
 		})
 	}
 	return nil
+}
+
+// forgetLost has the groups that lack a file begin afresh, as if their logs had broken off.
+func (c *copier) forgetLost(found pruned) {
+	for group, path := range found.lacking {
+		lost := found.tracks[group].Copy
+		if t := c.recorder.Tracks[group]; t != nil && t.Copy == lost {
+			c.progress.warn("%s is missing, so the history has a hole until group %d has been copied again", path, group)
+			c.recorder.Forget(group)
+			if saved := time.UnixMilli(lost.Saved); saved.Before(c.restorable) { // no later time is sure any more
+				c.restorable = saved
+			}
+		}
+	}
 }

@@ -72,20 +72,20 @@ func Follow(ctx context.Context, client *api.Client, config *cluster.Config, o O
 	return nil
 }
 
-// lastHeader also makes sure that the directory is a history's, or is empty.
+// lastHeader also makes sure that the directory is a history's, or is empty. Other files beside a history do no harm.
 func lastHeader(dir history.Dir) (history.Header, error) {
 	names, err := occupants(string(dir))
-	if err == nil && slices.ContainsFunc(names, func(name string) bool { return name != "log" && name != "copies" }) {
-		err = fmt.Errorf("%s is not empty, and is not a history; give each history a directory of its own", dir)
-	}
 	if err != nil {
 		return history.Header{}, err
 	}
+	strays := slices.DeleteFunc(names, func(name string) bool { return name == "log" || name == "copies" })
 	last, err := dir.Last()
 	if err != nil {
 		return last, fmt.Errorf("cannot go on with the history: %w; if that lasts, begin another in an empty directory", err)
+	} else if last.Sequence == 0 && len(strays) > 0 {
+		return last, fmt.Errorf("%s holds %s, and is not a history; give each history a directory of its own", dir, strays[0])
 	}
-	return last, files.MakeDir(dir.CopiesPath())
+	return last, dir.Prepare()
 }
 
 // follower is one run of a continuous backup. Its helpers only survey, copy and prune, and share nothing with it but channels and known.
@@ -251,7 +251,7 @@ func (f *follower) askLeaders(ctx context.Context) (answers []history.Answer, fa
 	for _, group := range f.survey.Cluster.GroupsThatAre(cluster.GroupOpen) {
 		leader, known := f.leaders[group]
 		if !known {
-			f.miss(group, errNoLeader)
+			f.miss(group, whyNoLeader(f.survey))
 			continue
 		} else if wanted[leader.Name] == nil {
 			wanted[leader.Name], nodes[leader.Name] = map[int]replica.Position{}, leader
@@ -283,6 +283,14 @@ func (f *follower) askLeaders(ctx context.Context) (answers []history.Answer, fa
 	}
 	asking.Wait()
 	return answers, cmp.Or(fatal, ctx.Err())
+}
+
+// whyNoLeader quotes a node that could not be asked, since the fault may be at this end, as with a certificate that is not trusted.
+func whyNoLeader(survey *api.Survey) error {
+	for name, reason := range survey.Unreachable {
+		return fmt.Errorf("%w; %s: %s", errNoLeader, name, reason)
+	}
+	return errNoLeader
 }
 
 // miss is quiet about a failover.

@@ -126,7 +126,7 @@ func Save(path string, write func(io.Writer) error) error {
 	return SyncDir(filepath.Dir(path))
 }
 
-// Create makes a file, and its directory. It fails with fs.ErrExist if the file is there with other contents. So
+// Create makes a file, and its directory, but none above that. It fails with fs.ErrExist if the file is there with other contents. So
 // of two rivals only one succeeds, and a call whose outcome was not learnt can be repeated.
 func Create(path string, contents []byte) error {
 	create := createFile
@@ -150,7 +150,7 @@ func Create(path string, contents []byte) error {
 }
 
 func createFile(path string, contents []byte) error {
-	if err := MakeDir(filepath.Dir(path)); err != nil {
+	if err := makeOneDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+PartialSuffix)
@@ -177,7 +177,13 @@ func MakeDir(path string) error {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	return makeOneDir(path)
+}
+
+func makeOneDir(path string) error {
+	if err := os.Mkdir(path, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))

@@ -78,7 +78,7 @@ func use(t *testing.T, settings []string) {
 		name, value, _ := strings.Cut(setting, "=")
 		t.Setenv(name, value)
 	}
-	connect = sync.OnceValues(newClient)
+	connected.Store(nil)
 }
 
 // useMock has later calls go to a handler.
@@ -116,6 +116,23 @@ func TestAListingThatIsCutShortIsAskedForAgain(t *testing.T) {
 		}
 	}
 	calls.Wait()
+}
+
+// O1215.
+func TestRenewedCredentialsAreReadOnceTheOldOnesFail(t *testing.T) {
+	var valid atomic.Value
+	useMock(t, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.Header.Get("Authorization"), fmt.Sprintf("Credential=%s/", valid.Load())) {
+			http.Error(w, "<Error><Code>ExpiredToken</Code></Error>", http.StatusBadRequest)
+		}
+	})
+	for _, key := range []string{"first", "renewed"} {
+		valid.Store(key)
+		t.Setenv("AWS_ACCESS_KEY_ID", key)
+		if Create("s3://backups/file", nil) != nil {
+			must(t, Create("s3://backups/file", nil))
+		}
+	}
 }
 
 // first spoils the next request that has a method, and no other.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -35,13 +36,26 @@ const (
 	maxIdleConnections = 64
 )
 
+// connected is dropped when a request fails, since the credentials or the settings may have been renewed since they were read.
+var connected atomic.Pointer[s3.Client]
+
+var connecting sync.Mutex
+
 // connect finds the endpoint and the credentials as AWS's own tools do, and only once a URL has been given.
-var connect = sync.OnceValues(newClient)
+func connect() (client *s3.Client, err error) {
+	connecting.Lock()
+	defer connecting.Unlock()
+	if client = connected.Load(); client == nil {
+		client, err = newClient()
+		connected.Store(client)
+	}
+	return client, err
+}
 
 func newClient() (*s3.Client, error) {
 	// The timeout is for the services that give credentials.
 	web := awshttp.NewBuildableClient().WithTimeout(stallLimit).WithTransportOptions(func(t *http.Transport) {
-		t.MaxIdleConnsPerHost, t.DisableCompression = maxIdleConnections, true
+		t.MaxIdleConnsPerHost, t.IdleConnTimeout, t.DisableCompression = maxIdleConnections, stallLimit, true
 		t.HTTP2 = &http.HTTP2Config{SendPingTimeout: stallLimit} // a dead connection would otherwise get every try
 	})
 	settings, err := config.LoadDefaultConfig(context.Background(), config.WithHTTPClient(web), config.WithLogger(logging.Nop{}))
@@ -94,6 +108,8 @@ func (o object) failure(action string, err error) error {
 		err = fs.ErrNotExist
 	} else if answer, is := errors.AsType[*awshttp.ResponseError](err); is && action == "create" && answer.HTTPStatusCode() == http.StatusPreconditionFailed {
 		err = fs.ErrExist
+	} else {
+		connected.CompareAndSwap(o.Client, nil)
 	}
 	return &fs.PathError{Op: action, Path: o.url, Err: err}
 }

@@ -19,7 +19,8 @@ const (
 	// readAhead is how many segments are fetched at once, to hide the latency of object storage.
 	readAhead = 16
 
-	copyName = "group-%05d-after-%09d.snapshot"
+	segmentName = "%09d.segment"
+	copyName    = "group-%05d-after-%09d.snapshot"
 )
 
 // Dir is the directory or URL of a history.
@@ -29,8 +30,10 @@ func (d Dir) path(names ...string) string { return files.Join(string(d), names..
 
 // SegmentPath is where a segment is saved.
 func (d Dir) SegmentPath(sequence uint64) string {
-	return d.path("log", fmt.Sprintf("%06d", sequence/segmentsPerDir), fmt.Sprintf("%09d.segment", sequence))
+	return files.Join(d.folderPath(sequence/segmentsPerDir), fmt.Sprintf(segmentName, sequence))
 }
+
+func (d Dir) folderPath(number uint64) string { return d.path("log", fmt.Sprintf("%06d", number)) }
 
 // CopiesPath is the directory of the copies.
 func (d Dir) CopiesPath() string { return d.path("copies") }
@@ -49,6 +52,7 @@ func (d Dir) Exists() bool {
 // extent returns the first and the last segment, or zeros.
 func (d Dir) extent() (first, last uint64, _ error) {
 	dirs, err := files.List(d.path("log"))
+	dirs = slices.DeleteFunc(dirs, func(name string) bool { return strings.Trim(name, "0123456789") != "" }) // as a file browser leaves
 	for i := 0; i < len(dirs) && first == 0 && err == nil; i++ {
 		first, _, err = d.extentOf(dirs[i])
 	}
@@ -171,7 +175,7 @@ func (d Dir) prune(ctx context.Context, first, last uint64, since int64) error {
 		needed = min(needed, max(t.Run, t.Copy.After+1))
 	}
 	for dir := first / segmentsPerDir; dir <= needed/segmentsPerDir && err == nil; dir++ {
-		path := d.path("log", fmt.Sprintf("%06d", dir))
+		path := d.folderPath(dir)
 		err = removeSome(ctx, path, func(name string) bool { sequence, named := numberIn(name); return named && sequence < needed })
 		if dir < needed/segmentsPerDir {
 			_ = files.Remove(path) // it may hold files that are not ours
