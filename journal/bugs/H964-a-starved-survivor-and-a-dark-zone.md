@@ -25,11 +25,14 @@ also moved on to another node, which is why spare connections did not help. Pati
 **Fix.** A member without a majority refuses at once, but its clients then tried nodes outside the group, which held each request for 300 ms. Once such a node has done that in vain, it holds one of that group's requests at a time.
 The rest are refused as soon as every member within hearing has refused them. In the lab's staging, the healthy groups' median fell from 350–550 ms to 100–350, in [three runs of each](../failover-at-peak.md#stopped-groups).
 
-**Left.** Requests still wait for their deadline if no member is there to refuse them, or if the members are in contact and cannot commit, as with a starved survivor. They also wait in the first 1.2 s, until the links give the silent members up.
+The same now holds when all the members are silent, from a patch by a model that audited the known bugs. Such a request waits 800 ms and not that patch's 300, so that a ping can return over the slowest link, and it gets `TRYAGAIN`.
+On nine real nodes with one group paused, the median wait for that group fell from 2.5 s to 0.1 s.
+
+**Left.** Requests still wait for their deadline if the members are in contact and cannot commit, as with a starved survivor. They also wait in the first 1.2 s, until the links give the silent members up.
 The lab's clients leave a node for a second after `CLUSTERDOWN`, and so spend connections on the silent ones. The Go client does not.
 
-**Tests.** `TestANodeOutsideAGroupWithoutAMajorityHoldsFewOfItsRequests` in `internal/core`. `TestANodeOutsideAGroupThatIsAllSilentHoldsFewOfItsRequests` there is marked, and so is `TestStoppedGroupsLeaveConnectionsForTheOthers` in `internal/lab/scenario`.
+**Tests.** `TestANodeOutsideAGroupWithoutAMajorityHoldsFewOfItsRequests` in `internal/core`. `TestANodeOutsideAGroupThatIsAllSilentHoldsFewOfItsRequests` there has lost its mark. `TestStoppedGroupsLeaveConnectionsForTheOthers` in `internal/lab/scenario` is marked.
 
 **What a user would see.** Requests to healthy groups wait in their clients, or fail.
 
-**What it takes, and how often.** Other groups have stopped, and no member refuses their requests: all are silent, or a dark zone leaves them waiting for a starved survivor. Those requests wait for up to 3 s, and take all of a client's connections. Limit what a client has under way for any one slot.
+**What it takes, and how often.** Other groups have stopped, and no member refuses their requests, because a dark zone leaves them waiting for a starved survivor. Those requests wait for up to 3 s, and take all of a client's connections. Limit what a client has under way for any one slot.
