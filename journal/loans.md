@@ -88,6 +88,22 @@ and three ID records, and it sets and deletes two rows, against one entry and on
 
 **`full-rate-gray-crossing` has no valid run.** In those same three runs it failed requests, and so did `full-rate-gray` on the build before loans: 65,751 against 15,735 in the least starved pair. No answer was wrong.
 
+## After 0.5.0
+
+Testers, which were models, found no fault in the commit. They found eleven where a deal meets code that assumes one step or one clock, and `internal/loan/doc.go` now lists those places.
+Each bug's file has its options. Three decisions differ from what the review of the design proposed:
+
+- [A Return still needs a permit](bugs/H1100-a-return-that-never-fits.md), and only its limit is lifted. [One class of request](bugs/H1101-limits-refuse-the-end-of-a-loan.md) passes the other limits.
+- [The lender keeps its own reading of the Lend](bugs/H1105-a-lent-keys-ttl-stands-still.md), so no home converts anything.
+- [A page of `SCAN` lists a lent key that was live](bugs/H1108-scan-misses-a-renewed-key.md), and does not wait for it.
+
+These are the four steps of an `MSET` on one machine in memory, in microseconds, in turn with `b000eee8` on a busy host. They include all other changes to `kv` up to then.
+
+| Keys lent | Before | After |
+| --- | --- | --- |
+| 1 | 15.6, 15.1, 16.4 | 15.8, 16.5, 16.6 |
+| 64 | 348, 333, 402 | 370, 345, 471 |
+
 ## Open
 
 - A collection in another slot that outgrows one record makes its transaction fail. Lending members would need a limit that clients can foresee.
