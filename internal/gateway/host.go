@@ -85,10 +85,7 @@ func (h host) Backlogged() bool {
 	return !s.open || s.kernel.Peek(s.fd, *buffer) == len(*buffer)
 }
 
-func (h host) HasUnread() bool {
-	s := &h.c.socket
-	return s.open && s.kernel.Peek(s.fd, make([]byte, 1)) > 0
-}
+func (h host) HasUnread() bool { return h.c.in.waiting }
 
 func (h host) TimeAllowed() time.Duration { return h.c.gateway.starvation.allowed() }
 

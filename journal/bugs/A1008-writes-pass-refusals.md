@@ -11,8 +11,11 @@ An application that resent the refused command would overwrite its later write.
 
 **Fix.** There is one rule, for every client. A refusal marks the slots of its request, or all slots if those are not known. The marks last until the session has no input left, in its buffer or in its socket, and for 256 KiB at most.
 
-**Limits.** Input that arrives later, or beyond 256 KiB, is the first case of [A8](A8-resent-pipelines.md). So is what TLS has decrypted and not yet passed on, if a read happens to end between two commands.
+**Limits.** Input that arrives later, or beyond 256 KiB, is the first case of [A8](A8-resent-pipelines.md).
 
-**Cost.** A refusal takes more commands along, above all for named libraries after a lack of memory. One with followers costs a system call.
+**Cost.** A refusal takes more commands along, above all for named libraries after a lack of memory.
+
+**A fault of the first fix.** Another tester, also a model, streamed `MSET`s in whole blocks, and 94% were refused for 14 s after an outage. Each follower gave its other slots a fresh 256 KiB, and a mark outlasted any pause within a command.
+A follower's marks now end with the one that it follows, and only a mark of all slots outlasts such a pause. `TestFollowersAcrossSlotsDoNotProlongARefusal` and `TestARefusalEndsOnceNoInputIsWaiting` failed before that.
 
 **Test.** `TestNoWritePassesARefusedCommandOfItsSlot` in `internal/gateway/session` failed in 29 of its 32 cases before the fix, and the testers' three scripts pass.

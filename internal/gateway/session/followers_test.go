@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -50,5 +51,30 @@ func TestARefusalDoesNotLastOnAConnectionThatIsNeverIdle(t *testing.T) {
 	writes := slices.Repeat([]string{"SET k " + strings.Repeat("v", 1000)}, 2*GatherBytes/1000)
 	if words := firstWords(d.serve(slices.Concat([]string{"SET k busy", "BLPOP other 1"}, writes)...)); words != "-TRYAGAIN +popped -TRYAGAIN :1" {
 		t.Errorf("the replies were %s", words)
+	}
+}
+
+// Each refused command marks its other slots, which must not hand the refusal back for ever.
+func TestFollowersAcrossSlotsDoNotProlongARefusal(t *testing.T) {
+	d := driveAtRate(t, 1_000_000, "none")
+	d.groupsAnswer = refuseMarked
+	commands := []string{"SET k0 busy", "BLPOP other 1"}
+	for i := range 3 * GatherBytes / 1000 {
+		commands = append(commands, fmt.Sprintf("MSET k%d %s k%d v", i, strings.Repeat("v", 1000), i+1))
+	}
+	if words := firstWords(d.serve(commands...)); words != "-TRYAGAIN +popped -TRYAGAIN :1" {
+		t.Errorf("the replies were %s", words)
+	}
+}
+
+// A writer of whole blocks seldom stops between two commands.
+func TestARefusalEndsOnceNoInputIsWaiting(t *testing.T) {
+	d := driveAtRate(t, 1_000_000, "none")
+	d.session.Receive([]byte("SET k busy\r\nSET k ne"), d.now)
+	d.parse(NeedsInput)
+	d.complete(refuseMarked)
+	d.expect("-TRYAGAIN")
+	if words := firstWords(d.serve("w", "SET k newer")); words != ":1" {
+		t.Errorf("later writes got %s", words)
 	}
 }

@@ -30,7 +30,7 @@ type Host interface {
 	// Backlogged reports whether so much input is unread that the client may be unable to send more. The end
 	// of a connection comes behind its input, so HungUp might then never see it.
 	Backlogged() bool
-	// HasUnread reports whether any input is known to be waiting.
+	// HasUnread reports whether more input may be waiting. The driver calls Advance after it has found none.
 	HasUnread() bool
 	// Close ends the connection once its replies have been sent, or else at once.
 	Close(atOnce bool)

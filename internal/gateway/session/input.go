@@ -82,7 +82,7 @@ func (s *Session) Receive(input []byte, at time.Duration) {
 	if s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at; s.reading != nil {
 		s.arrived -= s.waited
 	}
-	s.midInput = true
+	s.midInput, s.parsing = true, true
 	s.subscriber.ExpectMessages()
 	s.watches.NoteInput()
 	s.notePace(len(input))
@@ -174,7 +174,7 @@ func (s *Session) finishCommand() {
 
 func (s *Session) finishInput() {
 	s.unparsed, s.midInput = nil, s.parser.Partial()
-	s.parsedBytes += s.size
+	s.parsedBytes, s.parsing = s.parsedBytes+s.size, false
 	s.refuseFollowers()
 	if r := s.reading; !s.midInput && r.forCommand.bytes == 0 {
 		s.reading, r.borrower, r.forCommand.account, r.forReply.account, r.waited = nil, nil, nil, nil, 0
