@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 )
@@ -44,6 +45,19 @@ func TestTTLsRunAfterTheRestoreOfABackupWhoseClockWasAhead(t *testing.T) {
 	g.want("OK", "SET", "{t}first", "v")
 	g.wantEndAfter(1000)
 	g.wantRunningClock()
+}
+
+func TestARestoreCountsTheTimeSinceABackupWhoseClockWasAhead(t *testing.T) {
+	g := backedUpAhead(t, level.Newest)
+	g.now += 30_000
+	g.want("OK", "SET", "{t}first", "v")
+	var symptom error
+	if left := g.do("PTTL", "{t}left"); left != "-2" {
+		symptom = fmt.Errorf("a key that ended 29 s ago has %s ms left", left)
+	}
+	knownbug.Expect(t, "K1056", symptom)
+	g.pass(1002)
+	g.want("0", "EXISTS", "{t}left")
 }
 
 // The other group has been idle for an hour, so the excerpt's date is that far before the key's backup.

@@ -27,8 +27,7 @@ In the first case the date was also wrong: a regrouped clock reads zero until it
 
 **A wrong guess.** `restore-tags` opens a backup at its earliest group's date, which can be hours before another group's. The first version restarted the clocks there too, and so would have left out live keys as expired. `StayAtBackup` keeps them waiting.
 
-**What remains.** The time since a backup counts only from the latest date that the backup allows. So the TTLs that it holds are late by up to that clock's error, and by no more than the backup's age.
-`restore-tags` writes deadlines by that latest date, so there they are late by the whole error.
+**What remains** is [K1056](K1056-a-restore-counts-too-little-time.md): the TTLs that such a backup holds still end late.
 
 **Cost.** One comparison for each entry, and three more numbers in the state.
 
