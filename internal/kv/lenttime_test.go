@@ -83,3 +83,11 @@ func TestALentKeyThatCameAndWentIsNoticed(t *testing.T) {
 		c.b.want("0", "DBSIZE")
 	}
 }
+
+// A loan of that level has no reading to count from.
+func TestALoanOfTheSixthLevelLeavesAnUntouchedTTLRunning(t *testing.T) {
+	c := newCitiesAt(t, level.Sixth)
+	c.want("OK", "SET", "{b}", "1", "PX", "4000")
+	c.slowly(1000, 2000, "INCR {b}")
+	c.b.want("1000", "PTTL", "{b}")
+}
