@@ -18,10 +18,11 @@ const (
 	limitAcrossSlots excuse = "orders met a limit of commands across slots"
 	eventsOutside    excuse = "keys' changes outside the home were called set or del"
 	messageOrder     excuse = "channels had the messages of different slots in another order"
+	needlessAbort    excuse = "watches of absent keys aborted after a move"
 	keyOrder         excuse = "listings had the keys in another order"
 	randomChoice     excuse = "random choices differed"
 	laterDeadline    excuse = "times differed by no more than a command took"
-	estimatedDate    excuse = "dates of relative TTLs were estimates"
+	estimatedDate    excuse = "times differed as the bounds on the date did"
 )
 
 func isLimitAcrossSlots(r resp.Reply) bool {
@@ -67,8 +68,8 @@ func (m *match) compare(s step, got, want sighting) error {
 	differs := func(what string, got, want any) error {
 		return fmt.Errorf("%s: %.700s\nand in the plain cluster: %.700s", what, fmt.Sprint(got), fmt.Sprint(want))
 	}
-	if a, b := showEach(got.meddling), showEach(want.meddling); !slices.Equal(a, b) {
-		return differs("WATCH and the other client got", a, b)
+	if a, b := showEach(got.others), showEach(want.others); !slices.Equal(a, b) {
+		return differs("WATCH and the other clients got", a, b)
 	}
 	for i, o := range s.orders {
 		a, b := got.replies[i], want.replies[i]
@@ -84,8 +85,14 @@ func (m *match) compare(s step, got, want sighting) error {
 			return differs("just after the reply, reads of "+key+" at two nodes got", a, b)
 		}
 	}
-	if a, b := showEach(got.fates), showEach(want.fates); !slices.Equal(a, b) {
-		return differs("the watchers' transactions got", a, b)
+	if !sameInAnyOrder(got.keys, want.keys) {
+		return differs("just after the reply, KEYS got", slices.Sorted(slices.Values(got.keys)), slices.Sorted(slices.Values(want.keys)))
+	}
+	for i, fate := range got.fates {
+		isAbsent := !slices.Contains(want.keys, show(resp.Reply{Kind: resp.Bulk, Text: s.watchers[i%len(s.watchers)]}))
+		if show(fate) != show(want.fates[i]) && !m.excusedAs(needlessAbort, got.moved && isAbsent && fate.Kind == resp.Null) {
+			return differs("the watchers' transactions got", showEach(got.fates), showEach(want.fates))
+		}
 	}
 	channels := maps.Clone(got.heard)
 	maps.Copy(channels, want.heard)
@@ -159,10 +166,11 @@ func (m *match) sameButForDates(got, want resp.Reply) bool {
 }
 
 func (m *match) sameTime(a, b int64, unit time.Duration) bool {
-	const estimateWavers = 50 * time.Millisecond // that of PEXPIRETIME, for a relative TTL
+	// PEXPIRETIME estimates the date of a relative TTL, and PTTL gives the least time that may be left until a date.
+	const estimateWavers = 50 * time.Millisecond
 	apart := max(a-b, b-a) - 1
 	return min(a, b) >= 0 &&
-		(m.excusedAs(laterDeadline, apart <= int64(m.slack/unit)) || m.excusedAs(estimatedDate, b > birth.Unix() && apart <= int64((m.slack+estimateWavers)/unit)))
+		(m.excusedAs(laterDeadline, apart <= int64(m.slack/unit)) || m.excusedAs(estimatedDate, apart <= int64((m.slack+estimateWavers)/unit)))
 }
 
 // sameButFor asks near about the integers that differ, with the text that stands before each.

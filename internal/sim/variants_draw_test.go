@@ -75,8 +75,9 @@ end
 `
 
 const (
-	scriptThatReplies = runAll + "return replies"
-	scriptThatFails   = runAll + "return redis.error_reply('ERR undone')"
+	scriptThatReplies  = runAll + "return replies"
+	scriptThatIsCostly = "for i = 1, 10000 do end " + scriptThatReplies
+	scriptThatFails    = runAll + "return redis.error_reply('ERR undone')"
 )
 
 // An order is a command, a script or a transaction, with its keys in families.
@@ -135,6 +136,7 @@ type step struct {
 	watches  []string // of the first order, which is then a transaction
 	meddling []order  // by another client, between the WATCH and the transaction
 	watchers []string // keys that bystanders watch throughout
+	sleeper  []string // a blocking pop, which a client sends beforehand
 	night    bool     // the rest of the day passes
 }
 
@@ -150,13 +152,12 @@ func (s step) keys() (keys []string) {
 // stepDrawer draws steps. It knows nothing of any cluster but the day.
 type stepDrawer struct {
 	*kvtest.Workload
-	nodes     int
-	dawn      time.Time
-	lifetimes []int // in days, that the present step has used
-	ids       int
-	large     bool
-	sent      []order // under ONCE
-	homes     map[string]string
+	nodes  int
+	dawn   time.Time
+	serial int
+	large  bool
+	sent   []order // under ONCE
+	homes  map[string]string
 }
 
 func newStepDrawer(seed uint64, nodes int) *stepDrawer {
@@ -173,17 +174,20 @@ func newStepDrawer(seed uint64, nodes int) *stepDrawer {
 	return d
 }
 
-// lifetime ends on a day of its own within the step, since GT and LT could tell a nearly equal TTL from an equal one.
 func (d *stepDrawer) lifetime() time.Duration {
-	if d.IntN(12) == 0 {
-		return -day
+	return pick(d.Rand, noon, noon, noon, noon, day+noon, day+noon, 2*day+noon, -day)
+}
+
+// setApart gives a relative TTL with GT or LT a day of its own, since twins may disagree on which of two nearly equal ones is later.
+func (d *stepDrawer) setApart(words []string) {
+	compares := slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(word, "GT") || strings.EqualFold(word, "LT") })
+	if compares && strings.HasSuffix(words[0], "EXPIRE") && words[2][0] != '-' {
+		d.serial++
+		words[2] = fmt.Sprint(int((time.Duration(100+d.serial*61%1009)*day + noon).Seconds()))
+		if strings.HasSuffix(words[0], "PEXPIRE") {
+			words[2] += "000"
+		}
 	}
-	days := d.IntN(2)
-	for slices.Contains(d.lifetimes, days) {
-		days++
-	}
-	d.lifetimes = append(d.lifetimes, days)
-	return time.Duration(days)*day + noon
 }
 
 func (d *stepDrawer) family() string { return d.Pick(families) }
@@ -214,9 +218,13 @@ func (d *stepDrawer) command(family string) order {
 	default:
 		words = d.Expand(d.Pick(pick(d.Rand, fieldTemplates, fieldTemplates, otherKeyTemplates, kvtest.TimeTemplates, kvtest.GroupTemplates, kvtest.BlockingTemplates)))
 	}
+	if d.large && d.IntN(60) == 0 { // around the most that a slot lends, and the size that makes a change costly
+		words = d.Expand("SETRANGE key " + d.Pick([]string{"30000", "65530", "140000"}) + " value")
+	}
 	if words[0] == "SPOP" { // what it draws would make the twins' data differ
 		words = d.Expand("SPOP set " + d.Pick([]string{"0", "-1", "100000"}))
 	}
+	d.setApart(words)
 	o := inFamilies(words, func() string { return family })
 	if slices.ContainsFunc(o.keys(), func(key string) bool { return familyOf(key) == "" }) {
 		return d.command(family)
@@ -236,7 +244,7 @@ func (d *stepDrawer) commands(most int, family func() string) (parts []order) {
 }
 
 func (d *stepDrawer) script(family func() string) order {
-	parts, source := d.commands(3, family), pick(d.Rand, scriptThatReplies, scriptThatReplies, scriptThatReplies, scriptThatFails)
+	parts, source := d.commands(3, family), pick(d.Rand, scriptThatReplies, scriptThatReplies, scriptThatReplies, scriptThatFails, scriptThatIsCostly)
 	var keys, args []string
 	for _, part := range parts {
 		keys, args = append(keys, part.keys()...), append(append(args, fmt.Sprint(len(part.words))), part.words...)
@@ -270,8 +278,8 @@ func (d *stepDrawer) newID() string {
 	if d.IntN(40) == 0 {
 		age = -time.Hour
 	}
-	d.ids++
-	return idDated(d.dawn.Add(-age), d.ids)
+	d.serial++
+	return idDated(d.dawn.Add(-age), d.serial)
 }
 
 // perhapsOnce may give an order an ID, whose home is the given key's slot, or else its own first key's.
@@ -324,6 +332,14 @@ func (d *stepDrawer) watchedStep() step {
 	return s
 }
 
+// wakingStep pushes to a key that a client waits for.
+func (d *stepDrawer) wakingStep() step {
+	family := d.family()
+	orders := d.list(d.Pick([]string{"DEL {t}l2 ; BLPOP {t}l2 1 ; RPUSH {t}l2 a b", "DEL {t}z3 ; BZPOPMIN {t}z3 1 ; ZADD {t}z3 1 a"}))
+	transaction := order{words: []string{"EXEC"}, parts: []order{d.command(family), orders[2]}}
+	return step{meddling: orders[:1], sleeper: orders[1].words, orders: []order{d.perhapsOnce(transaction, 30)}}
+}
+
 func (d *stepDrawer) list(templates string) (orders []order) {
 	family := d.family()
 	for template := range strings.SplitSeq(templates, ";") {
@@ -333,7 +349,6 @@ func (d *stepDrawer) list(templates string) (orders []order) {
 }
 
 func (d *stepDrawer) step() (s step) {
-	d.lifetimes = nil
 	switch choice, family := d.IntN(200), d.family(); {
 	case choice == 0:
 		s.orders = append(d.list(d.Pick([]string{"FLUSHALL", "FLUSHDB"})), d.opening().orders...)
@@ -343,10 +358,16 @@ func (d *stepDrawer) step() (s step) {
 		s = d.watchedStep()
 	case choice < 70: // these share an entry
 		for range 2 + d.IntN(6) {
-			s.orders = append(s.orders, d.perhapsOnce(d.command(family), 90))
+			o := d.command(family)
+			if d.IntN(8) == 0 {
+				o = d.script(func() string { return family })
+			}
+			s.orders = append(s.orders, d.perhapsOnce(o, 90))
 		}
 	case choice < 90: // commands across slots within a transaction across slots
 		s.orders = []order{{words: []string{"EXEC"}, parts: []order{d.command(family), inFamilies(d.Expand(d.Pick(spanningTemplates)), d.family)}}}
+	case choice < 96:
+		s = d.wakingStep()
 	default:
 		for range pick(d.Rand, 1, 1, 2, 4) {
 			s.orders = append(s.orders, d.order(d.family))

@@ -13,6 +13,8 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/gateway/session"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -22,6 +24,8 @@ import (
 type variant struct {
 	acrossSlots, cold, leaseReads bool
 	acl, rate, idleUser           bool
+	moves                         bool          // of slots and leaders, in the midst of steps
+	library                       string        // that the sender of the steps names
 	delay                         time.Duration // added to each link
 }
 
@@ -54,7 +58,8 @@ type player struct {
 	variant
 	toTags, toFamilies *strings.Replacer
 	terminals          map[cluster.NodeID]*terminal // on which the steps are sent
-	users              map[cluster.NodeID]*auth.Users
+	gateways           map[cluster.NodeID]*gatewayState
+	moving             *Moves
 	listener           *terminal
 }
 
@@ -72,11 +77,16 @@ func newPlayer(v variant, seed uint64, trace io.Writer) *player {
 		toTags, toFamilies = append(toTags, family, tag+family[1:2]), append(toFamilies, tag+family[1:2], family)
 	}
 	p := &player{Cluster: c, variant: v, toTags: strings.NewReplacer(toTags...), toFamilies: strings.NewReplacer(toFamilies...)}
-	p.terminals, p.users = map[cluster.NodeID]*terminal{}, map[cluster.NodeID]*auth.Users{}
+	p.terminals, p.gateways = map[cluster.NodeID]*terminal{}, map[cluster.NodeID]*gatewayState{}
+	if v.moves {
+		p.moving = c.WatchMoves()
+	}
 	c.ExpectRecovery(SettleWithin)
 	for _, n := range c.nodes {
-		p.users[n.ID] = v.users()
-		p.open(n.ID).send([]string{"SCRIPT", "LOAD", scriptThatReplies}, []string{"SCRIPT", "LOAD", scriptThatFails}).await()
+		p.gateways[n.ID] = &gatewayState{users: v.users()}
+		for _, source := range []string{scriptThatReplies, scriptThatFails, scriptThatIsCostly} {
+			p.open(n.ID).send([]string{"SCRIPT", "LOAD", source}).await()
+		}
 	}
 	subscriptions := [][]string{{"PSUBSCRIBE", "__keyspace@0__:*"}, {"SUBSCRIBE", "news"}, {"SUBSCRIBE", "marks"}}
 	for _, family := range families {
@@ -97,23 +107,37 @@ type terminal struct {
 	owed    int
 }
 
-// hostWithUsers has users of its node's own, as a rate needs, and lets clients log in again.
-type hostWithUsers struct {
-	host
-	users *auth.Users
+// gatewayState is what the sessions of one node share.
+type gatewayState struct {
+	users     *auth.Users
+	orphans   compat.Orphans
+	lastWatch uint64
 }
 
-func (h hostWithUsers) Anyone() *auth.Credential {
+// fullHost adds what rates, logins and named libraries need.
+type fullHost struct {
+	host
+	*gatewayState
+}
+
+func (h fullHost) UseOrphans(use func(*compat.Orphans)) { use(&h.orphans) }
+
+func (h fullHost) NextWatchNumber() uint64 {
+	h.lastWatch++
+	return h.lastWatch
+}
+
+func (h fullHost) Anyone() *auth.Credential {
 	return h.CheckPassword(auth.DefaultUser, auth.DefaultUser)
 }
 
-func (h hostWithUsers) CheckPassword(user, password string) *auth.Credential {
+func (h fullHost) CheckPassword(user, password string) *auth.Credential {
 	return h.users.Check(user, password, auth.ClientPort, "client")
 }
 
 func (p *player) open(id cluster.NodeID) *terminal {
 	k := p.Node(id).connect(everyGroup)
-	k.session = session.New(hostWithUsers{host{k}, p.users[id]}, &session.Unlimited{}, session.Options{ID: 1, AllowFlushAll: true}, k.now())
+	k.session = session.New(fullHost{host{k}, p.gateways[id]}, &session.Unlimited{}, session.Options{ID: 1, AllowFlushAll: true}, k.now())
 	k.op.blocks, k.call, k.replies = true, &Call{Node: k.node}, [][]byte{nil}
 	t := &terminal{connection: k, player: p}
 	k.pushed = func(output []byte) {
@@ -172,47 +196,107 @@ func (t *terminal) await() []resp.Reply {
 // A sighting is all that clients saw of one step.
 type sighting struct {
 	sent, answered time.Duration
-	replies        [][]resp.Reply // for each order
-	meddling       []resp.Reply
+	replies        [][]resp.Reply          // for each order
+	moved          bool                    // a slot
+	others         []resp.Reply            // to the WATCH, the meddler and the sleeper
+	keys           []string                // all, just after the reply
 	reads          map[string][]resp.Reply // by key, at several nodes
 	contents       map[string]resp.Reply   // by key, with deadlines
-	fates          []resp.Reply            // of the watchers' transactions
+	fates          []resp.Reply            // of the watchers' transactions, and then of watchers that began just after the reply
 	heard          map[string][]string     // by channel
 }
 
 // play runs a step, and sends its orders no sooner than at the given time.
 func (p *player) play(s step, sendAt time.Duration) (seen sighting) {
 	watchers := p.watch(s)
+	awaitAll(watchers)
 	if s.night {
 		p.waitUntil(p.now.Truncate(day) + day + dawnLasts)
 	}
-	t := p.terminals[s.node]
-	if t == nil {
-		t = p.open(s.node)
-		p.terminals[s.node] = t
-	}
+	t := p.sender(s.node)
 	if len(s.watches) > 0 {
-		seen.meddling = t.send(append([]string{"WATCH"}, s.watches...)).await()
+		seen.others = t.send(append([]string{"WATCH"}, s.watches...)).await()
 	}
 	for _, o := range s.meddling {
-		seen.meddling = append(seen.meddling, p.open(p.nodeAfter(s.node, 1)).send(o.words).await()...)
+		seen.others = append(seen.others, p.open(p.nodeAfter(s.node, 1)).send(o.words).await()...)
 	}
+	sleeper := p.putToSleep(s)
 	p.waitUntil(sendAt)
+	seen.moved = p.moves && len(s.watches) == 0 && p.beginMoving()
 	seen.sent = p.now
 	seen.replies = p.sendOrders(t, s.orders)
-	if seen.answered = p.now; slices.ContainsFunc(s.orders, func(o order) bool { return o.words[0] == "QUIT" }) {
-		delete(p.terminals, s.node)
-	}
+	seen.answered = p.now
+	seen.others = append(seen.others, p.awaitWaking(sleeper)...)
+
+	// All of these arrive while keys may still be lent.
+	lateWatchers, lister := p.watch(s), p.open(p.nodeAfter(s.node, 2)).send([]string{"KEYS", "*"})
+	execAll(watchers)
 	seen.reads = p.readElsewhere(s)
+	seen.fates, seen.keys = awaitAll(watchers), showEach(lister.await()[0].Elements)
+	awaitAll(lateWatchers)
+
 	seen.contents = p.contents(s.keys())
-	for _, watcher := range watchers {
-		watcher.send([]string{"MULTI"}, []string{"EXEC"})
-	}
-	for _, watcher := range watchers {
-		seen.fates = append(seen.fates, watcher.await()[1])
-	}
+	execAll(lateWatchers)
+	seen.fates = append(seen.fates, awaitAll(lateWatchers)...)
 	seen.heard = p.hearAll()
+	if seen.moved && !p.RunUntil(AnswerWithin, p.moving.AreOver) {
+		p.Failf("a move has not ended")
+	}
 	return seen
+}
+
+// sender returns the connection to a node on which the steps are sent.
+func (p *player) sender(id cluster.NodeID) *terminal {
+	if p.terminals[id] == nil {
+		if p.terminals[id] = p.open(id); p.library != "" {
+			p.terminals[id].send([]string{"CLIENT", "SETINFO", "LIB-NAME", p.library}).await()
+		}
+	}
+	return p.terminals[id]
+}
+
+// beginMoving now and then begins to move a family's slot, or the lead of its group, and then waits for a moment of that.
+func (p *player) beginMoving() (movesSlot bool) {
+	slot := cluster.Slot([]byte(p.toTags.Replace(pick(p.random, families...))))
+	from, _ := p.moving.Owner(slot)
+	switch leader := p.Leader(from); {
+	case leader == nil || p.chance(0.7):
+		return false
+	case p.chance(0.3):
+		next := pick(p.random, p.Members(from).Voters...)
+		leader.Do(func(c *core.Core) { _ = c.Replicas.MoveLeader(from, next) }) // it may lead already
+	default:
+		slots := new(cluster.SlotSet)
+		slots.Add(slot, slot)
+		p.moving.Begin(leader, from, 1-from, slots)
+		p.RunUntil(AnswerWithin, func() bool { return !p.moving.AreOver() })
+		movesSlot = true
+	}
+	p.Run(p.upTo(16 * p.roundTrip()))
+	return movesSlot
+}
+
+func (v variant) roundTrip() time.Duration { return 2 * (v.delay + Healthy.Delay + Healthy.Jitter) }
+
+func (p *player) putToSleep(s step) *terminal {
+	if s.sleeper == nil {
+		return nil
+	}
+	sleeper := p.open(p.nodeAfter(s.node, 1)).send(s.sleeper)
+	p.Run(4 * p.roundTrip())
+	return sleeper
+}
+
+// awaitWaking demands that a pop does not get its element only by the last look, at its timeout.
+func (p *player) awaitWaking(sleeper *terminal) []resp.Reply {
+	if sleeper == nil {
+		return nil
+	}
+	pushedAt, replies := p.now, sleeper.await()
+	if late := p.now - pushedAt; replies[0].Kind != resp.Null && late > 3*longFetch {
+		p.Failf("a blocked client was woken after %v", late)
+	}
+	return replies
 }
 
 // dawnLasts keeps each relative TTL later than an absolute deadline of the same day.
@@ -226,10 +310,22 @@ func (p *player) watch(s step) (watchers []*terminal) {
 	for i, key := range s.watchers {
 		watchers = append(watchers, p.open(p.nodeAfter(s.node, i)).send([]string{"WATCH", key}))
 	}
-	for _, watcher := range watchers {
-		watcher.await()
-	}
 	return watchers
+}
+
+func execAll(watchers []*terminal) {
+	for _, watcher := range watchers {
+		watcher.send([]string{"MULTI"}, []string{"EXEC"})
+	}
+}
+
+// awaitAll returns each terminal's last reply.
+func awaitAll(terminals []*terminal) (replies []resp.Reply) {
+	for _, t := range terminals {
+		all := t.await()
+		replies = append(replies, all[len(all)-1])
+	}
+	return replies
 }
 
 func (p *player) sendOrders(t *terminal, orders []order) (replies [][]resp.Reply) {
@@ -239,6 +335,9 @@ func (p *player) sendOrders(t *terminal, orders []order) (replies [][]resp.Reply
 	var commands [][]string
 	for _, o := range orders {
 		commands = append(commands, o.onTheWire()...)
+	}
+	if slices.ContainsFunc(orders, func(o order) bool { return o.words[0] == "QUIT" }) {
+		delete(p.terminals, t.node.ID)
 	}
 	all := t.send(commands...).await()
 	for _, o := range orders {
@@ -267,7 +366,11 @@ func (t *terminal) scanToEnd(words []string) resp.Reply {
 func (p *player) readElsewhere(s step) map[string][]resp.Reply {
 	keys, readers, reads := s.keys(), []*terminal{}, map[string][]resp.Reply{}
 	for i, key := range keys {
-		group := p.slots.GroupOf(cluster.Slot([]byte(p.toTags.Replace(key))))
+		slot := cluster.Slot([]byte(p.toTags.Replace(key)))
+		group := p.slots.GroupOf(slot)
+		if p.moves {
+			group, _ = p.moving.Owner(slot)
+		}
 		for _, id := range []cluster.NodeID{cmp.Or(p.Leader(group), p.Node(1)).ID, p.nodeAfter(s.node, 1+i%(variantNodes-1))} {
 			readers = append(readers, p.open(id).send([]string{"DUMP", key}))
 		}
@@ -329,9 +432,7 @@ func (p *player) hearAll() map[string][]string {
 	if !p.RunUntil(AnswerWithin, allMarked) {
 		p.Failf("the subscriber lacks %d marks", marks)
 	}
-	for _, writer := range writers {
-		writer.await()
-	}
+	awaitAll(writers)
 	return heard
 }
 

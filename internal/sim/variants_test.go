@@ -25,10 +25,15 @@ const (
 func drawVariant(number int) variant {
 	random := rand.New(rand.NewPCG(uint64(number), 76))
 	half := func() bool { return random.IntN(2) == 0 }
-	return variant{
+	v := variant{
 		acrossSlots: number%4 != 3, cold: half(), leaseReads: half(), acl: half(), rate: half(), idleUser: half(),
+		moves: number%3 == 2, library: pick(random, "", "", "go-redis", "ioredis", "redis-py"),
 		delay: pick(random, 0, 5*time.Millisecond, 5*time.Millisecond, 10*time.Millisecond),
 	}
+	if v.moves {
+		v.delay /= 5 // on slower links a move waits for seconds before its release
+	}
+	return v
 }
 
 // Each case plays the same random steps on two clusters with no faults: a plain one, and a variant.
@@ -52,7 +57,7 @@ func TestVariantsOfOneWorkloadAgree(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(total)) {
 		summarize(t, "%7d %s", total[what], what)
 	}
-	if refused, ran := total[string(limitAcrossSlots)], total[ranAcrossSlots]; *replay < 0 && refused > ran {
+	if refused, ran := total[string(limitAcrossSlots)], total[ranAcrossSlots]; *replay < 0 && refused > ran/2 {
 		t.Errorf("%d orders across slots were refused, and only %d compared", refused, ran)
 	}
 }
@@ -134,7 +139,10 @@ func (m *match) play(s step) error {
 	got := m.varied.play(s, 0)
 	kept := m.withoutRefused(s, &got)
 	want := m.plain.play(kept, got.sent)
-	m.slack = max(m.slack, max(got.answered, want.answered)-got.sent+2*(m.varied.delay+Healthy.Delay+Healthy.Jitter))
+	m.slack = max(m.slack, max(got.answered, want.answered)-got.sent+m.varied.roundTrip())
+	if got.moved {
+		m.slack += m.varied.now - now // a TTL stands still in the move's pause
+	}
 	m.counts["steps"]++
 	err := cmp.Or(m.varied.Err(), m.plain.Err())
 	if err == nil && max(m.plain.now, m.varied.now)%day >= noon {
@@ -147,26 +155,23 @@ func (m *match) play(s step) error {
 }
 
 // withoutRefused puts a read of its keys in the place of each order that met a limit, and drops the replies to that order.
+// No limit excuses the refusal of a resend.
 func (m *match) withoutRefused(s step, got *sighting) step {
+	ran := map[string]bool{} // by ID
 	s.orders = slices.Clone(s.orders)
 	for i, o := range s.orders {
 		_, used := m.firstReplies[fmt.Sprint(o.onTheWire())]
-		switch reply := got.replies[i][len(got.replies[i])-1]; {
-		case !m.varied.acrossSlots || len(s.lentKeys(i)) == 0:
-		case used || !isLimitAcrossSlots(reply) || m.ranEarlierInStep(s, *got, i):
-			m.counts[ranAcrossSlots]++
-		default:
-			m.counts[string(limitAcrossSlots)]++
+		used = used || ran[o.id]
+		spans, reply := m.varied.acrossSlots && len(s.lentKeys(i)) > 0, got.replies[i][len(got.replies[i])-1]
+		settlesRefusedID := m.refusedIDs[o.id] && o.words[0] == "DEL"
+		if settlesRefusedID || m.excusedAs(limitAcrossSlots, (spans || len(s.watches) > 0) && !used && isLimitAcrossSlots(reply)) {
 			m.refusedIDs[o.id], got.replies[i] = o.id != "", nil
 			s.orders[i] = order{words: []string{"EXEC"}, parts: []order{{words: append([]string{"EXISTS"}, o.keys()...)}}}
+		} else if ran[o.id] = o.id != ""; spans {
+			m.counts[ranAcrossSlots]++
 		}
 	}
 	return s
-}
-
-func (m *match) ranEarlierInStep(s step, got sighting, i int) bool {
-	first := slices.IndexFunc(s.orders, func(o order) bool { return o.id == s.orders[i].id && slices.Equal(o.keys(), s.orders[i].keys()) })
-	return s.orders[i].id != "" && first < i && got.replies[first] != nil
 }
 
 // checkResends holds the varied cluster to the rule of ONCE, which both twins might break alike.
