@@ -2,6 +2,7 @@ package auth
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +43,12 @@ func (g *Grant) RightToList() Rights {
 
 // Account is what a node keeps of a user, whatever becomes of its passwords.
 type Account struct {
-	number    uint16
-	paidUntil atomic.Int64 // each command moves this time on by its part of a second
+	number uint16
+
+	mu   sync.Mutex
+	rate int
+	// Each command moves both times on by its part of a second, except that no transaction adds more than rateBurst to queuedUntil.
+	paidUntil, queuedUntil time.Duration
 
 	// HeldBack counts the commands that have waited for the user's fair share. Capped counts those that its rate has delayed or refused.
 	HeldBack, Capped atomic.Uint64
@@ -53,19 +58,33 @@ type Account struct {
 const rateBurst = 100 * time.Millisecond
 
 // TakeTurn returns when a request of some commands may run under the user's rate, by any one steady clock. It takes no turn that
-// is later than latest. A transaction waits only for the turn of its first command, and later requests wait for the others.
+// is later than latest. A long transaction runs on credit. Only the next long one waits until that is paid, so that one
+// such transaction cannot shut the user's other connections out, and a run of them cannot pass the rate.
 func (g *Grant) TakeTurn(commands int, now, latest time.Duration) (at time.Duration, inTime bool) {
-	price := time.Duration(commands) * time.Second / time.Duration(g.Rate)
-	for {
-		paid := time.Duration(g.paidUntil.Load())
-		if at = paid - rateBurst; at > now {
-			at += rateBurst / 10 // so that the commands behind it need no pause each
-		}
-		if inTime = at <= max(now, latest); !inTime || g.paidUntil.CompareAndSwap(int64(paid), int64(max(paid, now)+price)) {
-			if paid > now+rateBurst*8/10 {
-				g.Capped.Add(1)
-			}
-			return at, inTime
-		}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	price, owed := time.Duration(commands)*time.Second/time.Duration(g.Rate), g.queuedUntil
+	queued := price
+	if commands > 1 && price > rateBurst {
+		owed, queued = g.paidUntil, rateBurst
+	}
+	if at = owed - rateBurst; at > now {
+		at += rateBurst / 10 // so that the commands behind it need no pause each
+	}
+	if inTime = at <= max(now, latest); inTime {
+		g.paidUntil, g.queuedUntil = max(g.paidUntil, now)+price, max(g.queuedUntil, now)+queued
+	}
+	if owed > now+rateBurst*8/10 {
+		g.Capped.Add(1)
+	}
+	return at, inTime
+}
+
+// setRate forgives what was owed at another.
+func (a *Account) setRate(rate int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if rate != a.rate {
+		a.rate, a.paidUntil, a.queuedUntil = rate, 0, 0
 	}
 }

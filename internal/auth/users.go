@@ -156,6 +156,7 @@ func (u *Users) grantsByLogin() map[login]*Grant {
 	for _, name := range slices.Sorted(maps.Keys(users)) {
 		user := users[name]
 		grant := &Grant{Rights: user.Rights, Rules: user.Rules, Rate: user.Rate, Account: u.account(name)}
+		grant.setRate(user.Rate)
 		if readers > 1 {
 			grant.Number = grant.number
 		}

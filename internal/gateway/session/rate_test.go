@@ -165,10 +165,16 @@ func TestATransactionOfMoreCommandsThanTheRateRunsAndIsPaidFor(t *testing.T) {
 	if words := firstWords(d.serve(transaction...)); words != "+OK +QUEUED :1" {
 		t.Fatalf("it got %s", words)
 	}
-	if words := firstWords(d.serve("INCR n")); words != "-TRYAGAIN" {
+	if words := firstWords(d.serve("INCR n")); words != ":1" {
 		t.Errorf("the next command got %s", words)
 	}
-	if d.wait(time.Second); firstWords(d.serve("INCR n")) != ":1" {
-		t.Error("a command was refused once the debt was small")
+	if words := firstWords(d.serve(transaction...)); words != "+OK +QUEUED -TRYAGAIN" {
+		t.Errorf("a second transaction got %s", words)
+	}
+	if d.wait(time.Second); firstWords(d.serve(transaction...)) != "+OK +QUEUED :1" {
+		t.Error("it was refused once the debt was small")
+	}
+	if d.setUser("rights = ['read', 'write']\nrate = 5000"); firstWords(d.serve(slices.Concat([]string{"MULTI"}, slices.Repeat([]string{"INCR n"}, 1000), []string{"EXEC"})...)) != "+OK +QUEUED :1" {
+		t.Error("the debt outlived its rate")
 	}
 }
