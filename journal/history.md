@@ -138,12 +138,13 @@ It shared the nodes' machine, and the worst write p99 was 40 to 42 ms. Without i
 
 - `TestHistoriesRewindAmongFaults` follows a simulated cluster through all the faults, with moves and crashes of the follower. It uses the
   product's recorder and rewind, and real files. It checks both sides of the promise against the clients' times, and that transfers are whole.
-  In 200 cases, 796 of 800 rewinds gave a backup, and none was wrong. Five of them were uncertain by over a second.
+  In 200 cases, all 800 rewinds gave a backup, and none was wrong. Fifteen were uncertain by over a second. Before the judge, 796 gave one, and five were so uncertain.
 - `TestEveryListedTimeRewindsToTheRecordAndNoOtherDoes` adds groups that come and go, accepted losses, believed jumps and steps back, with the follower there or away.
   Each end of what `verify` lists must rewind to the clients' record, and the millisecond beyond it must be refused. An ordinary event must cost no time.
+  It fails 20 of 48 cases on 0.5.0. On the first fix it found two more flaws, both after a corrected jump. Now 320 cases pass, with 2,055 rewinds and 1,593 refusals.
 - `TestARewindHoldsNoHalfOfACommandWhateverTheClocks` gives each group wrong clocks of its own. At first the clocks only jumped, and the
   test missed the removal of the rule in eight cases of nine: a jump only widens a group's bounds.
-- Four drills run on real processes. Twenty mutants are caught.
+- The drills in `test/operations` run on real processes, and `history.rules` has the mutants.
 - A second model, as tester, made 100 rewinds among kills, moves, wipes and an upgrade, and damaged 75 files. It found the two bugs above. Reading the code found [H852](bugs/H852-another-clusters-log-joins-a-history.md).
 
 ## Open

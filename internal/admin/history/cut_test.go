@@ -87,3 +87,14 @@ func TestASlotOnTheMoveHasOneOwnerAtACut(t *testing.T) {
 		}
 	}
 }
+
+func TestAMisfitTakesBackOnlyAStepOfItsOwnMove(t *testing.T) {
+	of := func(epoch uint64) step { return step{place{index: 10 * epoch}, kv.MoveStep{Epoch: epoch}} }
+	for epoch, want := range map[uint64]string{1: "true <nil> 9", 2: "false <nil> 25", 3: fmt.Sprint("false ", ErrNoCut, " 25")} {
+		c, ends := &cutter{finding: finding{needs: map[int][]need{}, steps: map[int][]step{1: {of(1), of(3)}}}}, map[int]uint64{0: 25, 1: 25}
+		differs, err := c.learn([]misfit{{ahead: 1, behind: 0, epoch: epoch}}, ends)
+		if c.shorten(ends); fmt.Sprint(differs, err, ends[1]) != want {
+			t.Errorf("a misfit of move %d gave %t, %v, and the ends %v; want %s", epoch, differs, err, ends, want)
+		}
+	}
+}
