@@ -148,3 +148,15 @@ func BenchmarkSlotMap(b *testing.B) {
 		})
 	}
 }
+
+// A1356.
+func TestRedisPysMapNamesTheRestOfTheZone(t *testing.T) {
+	topology := topologyOf(6, 4, 1, 4, 5)
+	m := newSlotMap(topology)
+	for _, n := range topology.Nodes {
+		id := []byte(redisID(topology.Cluster.Identity(), n.Name))
+		if named := bytes.Contains(m.view.SlotsAndStandbys, id); named != (n.ID == 1 || n.ID == 4) || bytes.Contains(m.slots, id) != (n.ID == 1) {
+			t.Errorf("node %d is named or left out wrongly", n.ID)
+		}
+	}
+}

@@ -43,6 +43,31 @@ func raise(t *testing.T, client stockClient, call increment, want int64, limit t
 	return nil
 }
 
+// drill connects every client to two nodes. Each call of step has those of some modes raise their counters.
+func drill(t *testing.T, c *lab.Cluster, first, second *lab.Node) (step func(what string, limit time.Duration, modes ...string)) {
+	clients, counts := map[stockClient]increment{}, map[string]int64{}
+	for _, client := range stockClients() {
+		clients[client] = client.connect(t, c, []string{first.Client, second.Client})
+	}
+	return func(what string, limit time.Duration, modes ...string) {
+		var all sync.WaitGroup
+		defer all.Wait()
+		for _, mode := range modes {
+			counts[mode]++
+			for client, call := range clients {
+				if want, began := counts[mode], time.Now(); client.mode == mode {
+					all.Go(func() {
+						if err := raise(t, client, call, want, limit); err != nil {
+							t.Errorf("%v %s: %v", client, what, err)
+						}
+						t.Logf("%v %s: %.1f s", client, what, time.Since(began).Seconds())
+					})
+				}
+			}
+		}
+	}
+}
+
 // With the settings of docs/clients.md, every client survives being idle and its node's restart, and counts each
 // increment once. A cluster client also leaves a node that is dead or frozen. With -v the test prints how long that took.
 func TestAdvisedSettings(t *testing.T) {
@@ -53,27 +78,7 @@ func TestAdvisedSettings(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := labtest.Start(t, lab.Options{Nodes: 6, Groups: 4, Direct: true})
 			victim, neighbour := c.Nodes()[0], c.Nodes()[3]
-			clients, counts := map[stockClient]increment{}, map[string]int64{}
-			for _, client := range stockClients() {
-				clients[client] = client.connect(t, c, []string{victim.Client, neighbour.Client})
-			}
-			step := func(what string, limit time.Duration, modes ...string) {
-				var all sync.WaitGroup
-				defer all.Wait()
-				for _, mode := range modes {
-					counts[mode]++
-					for client, call := range clients {
-						if want, began := counts[mode], time.Now(); client.mode == mode {
-							all.Go(func() {
-								if err := raise(t, client, call, want, limit); err != nil {
-									t.Errorf("%v %s: %v", client, what, err)
-								}
-								t.Logf("%v %s: %.1f s", client, what, time.Since(began).Seconds())
-							})
-						}
-					}
-				}
-			}
+			step := drill(t, c, victim, neighbour)
 			step("at first", patience, "plain", "cluster")
 			time.Sleep(8 * time.Second) // over twice the clients' timeouts
 			step("after being idle", 0, "plain", "cluster")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +21,8 @@ import (
 // increment makes one call of a client library, which sends ONCE id INCR key.
 type increment func(ctx context.Context, id, key string) (int64, error)
 
-// stockClient is a client library in one of its two modes, "plain" or "cluster".
+// stockClient is a client library in one of its two modes, "plain" or "cluster". In the mode "subscriber" it is a
+// plain client that listens to the channel "news", and each call returns the last number that it has heard.
 type stockClient struct{ library, mode string }
 
 func stockClients() (clients []stockClient) {
@@ -59,6 +61,15 @@ func (s stockClient) goRedis(t *testing.T, nodes []string, password string) incr
 		DialTimeout: time.Second, ReadTimeout: 3500 * time.Millisecond, ContextTimeoutEnabled: true,
 	})
 	t.Cleanup(func() { plain.Close(); cluster.Close() })
+	if s.mode == "subscriber" {
+		return listen(func(hear func(string)) {
+			ctx := t.Context()
+			messages := plain.Subscribe(ctx, "news").Channel(redis.WithChannelHealthCheckInterval(0))
+			for message := range messages {
+				hear(message.Payload)
+			}
+		})
+	}
 	client := map[string]redis.UniversalClient{"plain": plain, "cluster": cluster}[s.mode]
 	return func(ctx context.Context, id, key string) (int64, error) {
 		command := redis.NewCmd(ctx, "ONCE", id, "INCR", key)
@@ -73,10 +84,15 @@ func (s stockClient) rueidis(t *testing.T, nodes []string, password string) incr
 		InitAddress: nodes, Password: password, DisableCache: true, ConnWriteTimeout: 3500 * time.Millisecond,
 		ClusterOption: rueidis.ClusterOption{ShardsRefreshInterval: 5 * time.Second},
 	}
-	options.ForceSingleClient = s.mode == "plain"
+	options.ForceSingleClient = s.mode != "cluster"
 	client, err := rueidis.NewClient(options)
 	must(t, err)
 	t.Cleanup(client.Close)
+	if s.mode == "subscriber" {
+		return listen(func(hear func(string)) {
+			_ = client.Receive(t.Context(), client.B().Subscribe().Channel("news").Build(), func(m rueidis.PubSubMessage) { hear(m.Message) })
+		})
+	}
 	return func(ctx context.Context, id, key string) (int64, error) {
 		return client.Do(ctx, client.B().Arbitrary("ONCE", id, "INCR").Keys(key).Build()).AsInt64()
 	}
@@ -85,12 +101,27 @@ func (s stockClient) rueidis(t *testing.T, nodes []string, password string) incr
 func (s stockClient) valkeyGo(t *testing.T, nodes []string, password string) increment {
 	client, err := valkey.NewClient(valkey.ClientOption{
 		InitAddress: nodes, Password: password, DisableCache: true, ConnWriteTimeout: 3500 * time.Millisecond,
-		ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: 5 * time.Second}, ForceSingleClient: s.mode == "plain",
+		ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: 5 * time.Second}, ForceSingleClient: s.mode != "cluster",
 	})
 	must(t, err)
 	t.Cleanup(client.Close)
+	if s.mode == "subscriber" {
+		return listen(func(hear func(string)) {
+			_ = client.Receive(t.Context(), client.B().Subscribe().Channel("news").Build(), func(m valkey.PubSubMessage) { hear(m.Message) })
+		})
+	}
 	return func(ctx context.Context, id, key string) (int64, error) {
 		return client.Do(ctx, client.B().Arbitrary("ONCE", id, "INCR").Keys(key).Build()).AsInt64()
+	}
+}
+
+// listen runs a subscriber in the background.
+func listen(subscribe func(hear func(message string))) increment {
+	var last atomic.Value
+	last.Store("0")
+	go subscribe(func(message string) { last.Store(message) })
+	return func(context.Context, string, string) (int64, error) {
+		return strconv.ParseInt(last.Load().(string), 10, 64)
 	}
 }
 

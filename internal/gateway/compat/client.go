@@ -11,6 +11,8 @@ type Client struct {
 	Standalone bool
 	// UsesSlotMap says that it has asked for the map, or sent READONLY.
 	UsesSlotMap bool
+	// MayReadReplicas says that it has sent READONLY.
+	MayReadReplicas bool
 
 	named   bool // it has given its library's name
 	habit   resendHabit
@@ -53,6 +55,11 @@ func (c *Client) MayChangeNodes() bool { return c.habit == scattersCommands && !
 
 // IgnoresRedirects reports whether the client is surely ioredis's plain one.
 func (c *Client) IgnoresRedirects() bool { return c.habit == scattersCommands && c.Standalone }
+
+// NeedsStandbys reports whether the client's map should name the zone's other nodes as replicas, even those that are down.
+// redis-py forgets every node that a map leaves out, and then has nowhere to go if those in it fail. It sends
+// a replica nothing unless it has sent READONLY. ioredis forgets too, but asks replicas for socket.io's counts.
+func (c *Client) NeedsStandbys() bool { return c.habit == resendsCommands && !c.MayReadReplicas }
 
 // resendHabit is what a client library does by itself when part of a pipeline is refused.
 type resendHabit uint8

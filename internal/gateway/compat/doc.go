@@ -5,6 +5,7 @@
 //   - A transaction that may have lost its WATCH with a connection is checked by its group (watches.go, orphans.go).
 //   - BullMQ does not take a fault for the failure of a job (jobs.go).
 //   - The shard subscriptions of ioredis and node-redis follow their slots (shardowner.go).
+//   - redis-py keeps the addresses of all its zone's nodes (client.go).
 //   - socket.io's adapter is known by its channels (socketio.go).
 //
 // It takes values and returns decisions, and has no socket, clock or goroutine. A client that names no library needs no memory here.

@@ -160,6 +160,9 @@ func runCluster(s *Session, args [][]byte) []byte {
 	if word == "keyslot" && len(args) == 3 {
 		return resp.AppendInt(nil, int64(cluster.Slot(args[2])))
 	}
+	if word == "slots" && len(args) == 2 && s.client.NeedsStandbys() {
+		return s.host.Cluster().SlotsAndStandbys
+	}
 	if reply := s.host.Cluster().Replies[word]; reply != nil && len(args) == 2 {
 		return reply
 	}

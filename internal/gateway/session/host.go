@@ -120,6 +120,8 @@ type Cluster struct {
 	Redirects *Redirects
 	// Replies has the reply to each subcommand of CLUSTER that takes no argument, by its name in lower case.
 	Replies map[string][]byte
+	// SlotsAndStandbys is the reply to CLUSTER SLOTS with the rest of the zone as replicas: see compat.Client.NeedsStandbys.
+	SlotsAndStandbys []byte
 }
 
 // Memory is a session's share of the memory that all sessions draw on. Commands have one account

@@ -139,3 +139,19 @@ func TestAMessageMayBeLargerThanAValue(t *testing.T) {
 func TestSocketIOsAnswerIsNeverRefusedForItsSize(t *testing.T) {
 	knownbug.Expect(t, "A1353", publishAnswer(t, 5*kv.MaxValue))
 }
+
+// A1356. Any other client might send a command to a replica that is dead.
+func TestOnlyRedisPyIsToldOfStandbys(t *testing.T) {
+	for greeting, want := range map[string]string{
+		"CLIENT SETINFO LIB-NAME redis-py":          "+standbys",
+		"CLIENT SETINFO LIB-NAME redis-py,READONLY": "+owners",
+		"CLIENT SETINFO LIB-NAME ioredis":           "+owners",
+		"PING":                                      "+owners",
+	} {
+		d := subscribed(t, strings.Split(greeting, ",")...)
+		view := d.Cluster()
+		view.Replies, view.SlotsAndStandbys = map[string][]byte{"slots": []byte("+owners\r\n")}, []byte("+standbys\r\n")
+		d.send(NeedsInput, "CLUSTER SLOTS", "CLUSTER SLOTS")
+		d.expect(want + " " + want)
+	}
+}

@@ -100,7 +100,7 @@ func runReset(s *Session, _ [][]byte) []byte {
 
 // runReadMode is READONLY and READWRITE. Neither weakens reads: they stay linearizable.
 func runReadMode(s *Session, _ [][]byte) []byte {
-	s.client.UsesSlotMap = true
+	s.client.UsesSlotMap, s.client.MayReadReplicas = true, true
 	return replyOK
 }
 

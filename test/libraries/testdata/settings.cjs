@@ -7,11 +7,17 @@ const [library, mode, ...addresses] = process.argv.slice(2);
 const urls = addresses.map((address) => `redis://${address}`);
 const password = process.env.HOLDFAST_PASSWORD;
 
+let last = 0;
+const hear = (message) => (last = message);
+const lastHeard = async () => last;
+
 async function ioredis() {
-  const options = { password, commandTimeout: 3500, connectTimeout: 1000, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false };
+  const timeouts = { commandTimeout: 3500, socketTimeout: 3500, connectTimeout: 1000, keepAlive: 3000 };
+  const options = { password, ...timeouts, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false };
   const plain = () => new Redis(urls[0], options);
   const cluster = () => new Cluster(urls, { redisOptions: options, slotsRefreshInterval: 5000 });
-  const client = { plain, cluster }[mode]().on("error", () => {});
+  const client = (mode === "cluster" ? cluster : plain)().on("error", () => {});
+  if (mode === "subscriber") return client.on("message", (_, message) => hear(message)).subscribe("news").then(() => lastHeard);
   return (id, key) => client.call("ONCE", id, "INCR", key);
 }
 
@@ -20,8 +26,9 @@ async function nodeRedis() {
   const options = { password, socket, pingInterval: 1000, disableOfflineQueue: true };
   const plain = () => createClient({ url: urls[0], ...options });
   const cluster = () => createCluster({ rootNodes: urls.map((url) => ({ url })), defaults: options, topologyRefreshOnReconnectionAttemptStrategy: 100 });
-  const client = { plain, cluster }[mode]().on("error", () => {});
+  const client = (mode === "cluster" ? cluster : plain)().on("error", () => {});
   await client.connect();
+  if (mode === "subscriber") return client.subscribe("news", hear).then(() => lastHeard);
   if (mode === "plain") return (id, key) => client.sendCommand(["ONCE", id, "INCR", key]);
   return (id, key) => client.sendCommand(key, false, ["ONCE", id, "INCR", key]);
 }
