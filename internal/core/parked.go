@@ -25,8 +25,8 @@ const (
 	// blindFor is how long looks may fail before their clients are told, so that they can try another node.
 	blindFor = 5 * time.Second
 
-	// The looks that are under way leave room for other requests, and routine ones for those that follow a hint.
-	maxLooks, maxRoutineLooks = 1024, 256
+	// MaxLooks that are under way leave room for other requests, and routine ones for those that follow a hint.
+	MaxLooks, maxRoutineLooks = 1024, 256
 
 	maxParkedBytes = 128 << 20
 	parkedOverhead = 1 << 10 // roughly what a client costs here and in its session, apart from its command
@@ -216,7 +216,7 @@ func (p *parking) tick() {
 func (p *parking) next() *feed {
 	for _, q := range p.queues {
 		hasRoom := func(limit int) bool { return p.looking < limit || q.looking*len(p.queues) < limit }
-		if e := q.hinted.Front(); e != nil && hasRoom(maxLooks) {
+		if e := q.hinted.Front(); e != nil && hasRoom(MaxLooks) {
 			return e.Value.(*feed)
 		}
 		if e := q.resting.Front(); e != nil && hasRoom(maxRoutineLooks) && e.Value.(*feed).due <= p.origin.node.Now() {

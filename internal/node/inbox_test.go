@@ -59,3 +59,23 @@ func TestAFullInboxRefusesNoLook(t *testing.T) {
 		t.Errorf("%d calls were refused; want the two beside the look", len(refused))
 	}
 }
+
+// A1352. One connection may make a look for each slot at once.
+func TestLooksTakeNoRoomFromOtherCalls(t *testing.T) {
+	var n Node
+	refused := 0
+	submit := func(count int, request kv.Request) {
+		for range count {
+			n.Submit(&Call{Request: request, Done: func([]byte) { refused++ }})
+		}
+	}
+	for range 2 { // the second time, the looks of the first must have been counted out
+		refused = 0
+		submit(2*maxQueuedCalls, kv.LookForMessages("", []kv.Topic{kv.PlainChannel + "news"}))
+		if submit(maxQueuedCalls+1, kv.Request{}); refused != 1 {
+			t.Fatalf("%d calls were refused; want the one beyond the bound", refused)
+		}
+		for len(n.inbox.take(inputs{}).calls) > 0 {
+		}
+	}
+}

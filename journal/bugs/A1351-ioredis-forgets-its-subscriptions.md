@@ -12,6 +12,9 @@ A refusal under overload did the same, and so did a loss that closed the connect
 **Fix.** That client gets a confirmation in place of a refusal, and so at once does each subscription that follows. The node closes the connection a second later (`pubsub/asking.go`).
 That is just what the client would see of a subscription that was made and lost, and the close reports the loss. A loss during a command to subscribe ends in the same way. No level is needed.
 
+**A fault in the first fix.** A second tester, also a model, found that the connection then held none of the topics that it had confirmed. An unsubscription counted none, after which ioredis 5 forgets them all.
+It now keeps them until the close, and makes no look. `TestAnUnsubscriptionBeforeTheCloseCountsWhatWasConfirmed` failed first.
+
 **Rejected.** The tester proposed that its subscriptions wait out the fault, and one rule for every client would have been simpler. [The design's file](../messages.md#clients-that-lose-track-of-a-subscription) says why neither will do.
 
 **Cost.** During an outage such a client's `subscribe` succeeds where it used to fail, and the client sees only its connection close, about once a second.

@@ -52,7 +52,7 @@ func (s *Subscriber) afterCatchingUp(topics []kv.Topic, later iter.Seq[kv.Topic]
 // slotsToCatchUp leaves out socket.io's channels. Its adapter leaves only empty rooms, and exits if a connection closes with a command unanswered.
 func (s *Subscriber) slotsToCatchUp(topics []kv.Topic) (slots []uint16) {
 	for _, topic := range topics {
-		if s.since[topic] != "" && !s.caughtUp[topic.Slot()] && !compat.IsSocketIOs(topic) {
+		if s.since[topic] != "" && !s.caughtUp[topic.Slot()] && !compat.IsSocketIOs(topic) && !s.asking.lost {
 			slots = append(slots, topic.Slot())
 		}
 	}

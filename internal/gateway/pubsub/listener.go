@@ -85,7 +85,9 @@ func (l *listener) sought() []kv.Topic {
 }
 
 func (s *Subscriber) listen(l *listener) {
-	l.abandonLook()
+	if l.abandonLook(); s.asking.lost {
+		return
+	}
 	l.look, l.upTo, l.needs = new(kv.LookForMessages(l.after, l.sought())), "", 0
 	l.look.Parks = !l.isBehind()
 	s.fetch(l, *l.look)

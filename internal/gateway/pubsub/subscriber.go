@@ -148,10 +148,10 @@ func (s *Subscriber) check(closing bool) {
 	case !shared && s.following() == compat.StaysAnywhere:
 		s.checkAt = 0
 	case now < s.checkAt:
-	case lacked:
-		s.dismiss()
 	default:
-		if s.checkAt != 0 {
+		if lacked {
+			s.dismiss()
+		} else if s.checkAt != 0 {
 			s.followSlotMap()
 		}
 		s.checkAt = now + checkEvery

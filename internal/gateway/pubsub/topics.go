@@ -28,7 +28,7 @@ const (
 var (
 	// ReplyLongChannel refuses a name or a pattern.
 	ReplyLongChannel   = resp.AppendError(nil, fmt.Sprintf("ERR a channel's name may be up to %d bytes, and a pattern up to %d", kv.MaxChannel, kv.MaxPattern))
-	replyTooManyTopics = resp.AppendError(nil, "ERR a connection's channels and patterns may come to 56 KiB, and its shard channels to that in each slot and to 8 MiB in all, with 32 bytes more for each; use another connection")
+	replyTooManyTopics = resp.AppendError(nil, "ERR a connection's channels and patterns may come to 56 KiB, and its shard channels to that in each slot and to 8 MiB in all, with 32 bytes more for each, and may number 65535; use another connection")
 )
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
@@ -77,7 +77,7 @@ func (s *Subscriber) confirm(b []byte, topic kv.Topic, more int) []byte {
 
 // Topics returns those that a command to subscribe names, and the memory that they take, or else the command's refusal.
 func (s *Subscriber) Topics(kind kv.Topic, names [][]byte) (topics []kv.Topic, size int, refusal []byte) {
-	total, bySlot := s.bytes, map[uint16]int{}
+	count, total, bySlot := len(s.since), s.bytes, map[uint16]int{}
 	for _, name := range names {
 		if len(name) > kv.MaxChannel || kind == kv.AnyPattern && len(name) > kv.MaxPattern {
 			return nil, 0, ReplyLongChannel
@@ -88,9 +88,10 @@ func (s *Subscriber) Topics(kind kv.Topic, names [][]byte) (topics []kv.Topic, s
 			bySlot[slot] = l.bytes
 		}
 		if size += sizeOfTopic(topic); s.since[topic] == "" {
-			total, bySlot[slot] = total+sizeOfTopic(topic), bySlot[slot]+sizeOfTopic(topic)
+			count, total, bySlot[slot] = count+1, total+sizeOfTopic(topic), bySlot[slot]+sizeOfTopic(topic)
 		}
-		if topics = append(topics, topic); total > MaxUnsentMessages || bySlot[slot] > maxSlotBytes {
+		// After a close, a library may name them all in one command.
+		if topics = append(topics, topic); count >= kv.MaxArguments || total > MaxUnsentMessages || bySlot[slot] > maxSlotBytes {
 			return nil, 0, replyTooManyTopics
 		}
 	}

@@ -155,3 +155,62 @@ func TestOnlyRedisPyIsToldOfStandbys(t *testing.T) {
 		d.expect(want + " " + want)
 	}
 }
+
+// ioredis 5 forgets all its subscriptions at a count of zero.
+func TestAnUnsubscriptionBeforeTheCloseCountsWhatWasConfirmed(t *testing.T) {
+	d := plainIORedis(t)
+	d.send(Paused, "SUBSCRIBE news room", "SUBSCRIBE other", "UNSUBSCRIBE room", "UNSUBSCRIBE")
+	d.complete(always("-CLUSTERDOWN no majority"))
+	d.resume()
+	var counts []string
+	for _, word := range strings.Fields(d.output()) {
+		if word[0] == ':' {
+			counts = append(counts, word[1:])
+		}
+	}
+	if got := strings.Join(counts, " "); got != "1 2 3 2 1 0" || len(d.calls) > 0 {
+		t.Errorf("the counts are %s, and it makes %d calls", got, len(d.calls))
+	}
+}
+
+// go-redis names all its channels in one command. The node here answers a thousand looks in each round trip of 300 ms.
+func TestOneCommandSubscribesToManySlotsOverSlowLinks(t *testing.T) {
+	const rooms = 20000
+	command := []string{"SSUBSCRIBE"}
+	for i := range rooms {
+		command = append(command, fmt.Sprint("room:", i))
+	}
+	d := subscribed(t)
+	d.session.commands = new(unlimitedAccount)
+	d.send(NeedsInput, strings.Join(command, " "))
+	for !d.session.HasReplies() {
+		d.wait(300 * time.Millisecond)
+		round := d.calls[:min(1024, len(d.calls))]
+		d.calls = d.calls[len(round):]
+		for _, call := range round {
+			d.session.Complete(call, d.serve(call.Request), core.Answered, d.now)
+		}
+	}
+	if got := d.output(); strings.Count(got, "ssubscribe") != rooms {
+		t.Errorf("it got %.80q", got)
+	}
+}
+
+func TestAConnectionHasNoMoreTopicsThanOneCommandCanName(t *testing.T) {
+	d, taken := subscribed(t), 0
+	d.session.commands = new(unlimitedAccount)
+	for ; taken < 2*kv.MaxArguments; taken += 1024 {
+		command := []string{"SSUBSCRIBE"}
+		for i := range 1024 {
+			command = append(command, fmt.Sprintf("{%d}%d", taken, i))
+		}
+		d.calls = nil
+		d.send(NeedsInput, strings.Join(command, " "))
+		if d.answer(); strings.HasPrefix(d.output(), "-ERR") {
+			break
+		}
+	}
+	if taken != kv.MaxArguments-1024 {
+		t.Errorf("it has %d", taken)
+	}
+}

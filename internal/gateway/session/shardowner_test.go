@@ -159,3 +159,17 @@ func TestNodeRedisLeavesAFormerOwnerInRESP2(t *testing.T) {
 	}
 	knownbug.Expect(t, "A1350", symptom)
 }
+
+func TestRedisPyLeavesAFormerOwner(t *testing.T) {
+	d := &mappedDriver{driver: drive(t)}
+	d.session = New(d, d, Options{}, d.now)
+	d.send(NeedsInput, "CLIENT SETINFO LIB-NAME redis-py", "SSUBSCRIBE city")
+	(&boardDriver{driver: d.driver, board: kv.NewBoard(nil, nil)}).answer()
+	d.output()
+	d.elsewhere = true
+	var symptom error
+	if d.pushes() == "" && !d.closed {
+		symptom = errors.New("the former owner goes on delivering, where the client sends no SUNSUBSCRIBE")
+	}
+	knownbug.Expect(t, "A1358", symptom)
+}

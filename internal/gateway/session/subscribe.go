@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -83,15 +84,16 @@ func subscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
 		if refusal != nil {
 			return refusal
 		}
+		if reply := s.subscriber.SubscribeIfLost(topics); reply != nil {
+			return reply
+		}
 		looks := looksForMarks(topics)
 		patient := len(looks) == 1 && compat.IsSocketIOs(topics[0])
 		var confirmation []byte
-		if !patient && s.client.SubscribesAsPlain(s.name) || s.subscriber.IsLost() {
-			if confirmation = s.subscriber.Await(topics); s.subscriber.IsLost() {
-				return confirmation
-			}
+		if !patient && s.client.SubscribesAsPlain(s.name) {
+			confirmation = s.subscriber.Await(topics)
 		}
-		s.subscribing = &request{data: looks[0], held: size, patient: patient, notRun: confirmation, task: func(r *request) { s.subscribe(r, topics, looks) }}
+		s.subscribing = &request{data: looks[0], held: size, patient: patient, notRun: confirmation, task: func(r *request) { s.subscribe(r, topics, looks, map[uint16]kv.Mark{}) }}
 		s.commands.Add(size)
 		s.submit(s.subscribing)
 		return nil
@@ -110,10 +112,12 @@ func looksForMarks(topics []kv.Topic) (looks []kv.Request) {
 	return looks
 }
 
-// subscribe is the task of a subscription. It takes all the topics or none.
-func (s *Session) subscribe(r *request, topics []kv.Topic, looks []kv.Request) {
-	marks, pending, failure := map[uint16]kv.Mark{}, len(looks), []byte(nil)
-	for _, look := range looks {
+// subscribe is the task of a subscription. It takes all the topics or none. It asks for the marks that it lacks in rounds,
+// each with its own time, or on slow links a client with many slots could never come back after a close.
+func (s *Session) subscribe(r *request, topics []kv.Topic, looks []kv.Request, marks map[uint16]kv.Mark) {
+	round := looks[:min(len(looks), core.MaxLooks)]
+	pending, failure := len(round), []byte(nil)
+	for _, look := range round {
 		s.askAboutTopics(r, look, func(reply []byte) {
 			if resp.ErrorWord(reply) != nil {
 				failure = reply
@@ -122,7 +126,14 @@ func (s *Session) subscribe(r *request, topics []kv.Topic, looks []kv.Request) {
 			}
 			if pending--; pending > 0 {
 				return
-			} else if reply = failure; r.state != answered && failure == nil {
+			}
+			switch reply = failure; {
+			case r.state == answered || failure != nil:
+			case len(round) < len(looks):
+				r.arrived = s.now
+				s.subscribe(r, topics, looks[len(round):], marks)
+				return
+			default:
 				reply = s.subscriber.Subscribe(topics, marks)
 			}
 			s.finishTask(r, reply)
