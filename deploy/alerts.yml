@@ -13,6 +13,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} knows no leader for {{ $value }} groups; run holdfast doctor"
 
+      # Every other page needs a metric from a live node.
+      - alert: HoldfastClusterDown
+        expr: avg(up{job="holdfast"}) <= 0.5 or absent(up{job="holdfast"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "at least half of the nodes do not answer Prometheus, or it lists none; run holdfast doctor"
+
       - alert: HoldfastBareMajority
         expr: sum(holdfast_groups_at_bare_majority) > 0
         for: 2m

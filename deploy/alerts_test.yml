@@ -20,6 +20,7 @@ tests:
   - name: a lossy link is named, and a dead peer is not taken for one
     interval: 30s
     input_series:
+      - {series: 'up{job="holdfast", instance="n0"}', values: '1x40'}
       - {series: 'holdfast_link_loss_ratio{instance="n0", peer="n1", from_zone="a", to_zone="b"}', values: '0.3x40'}
       - {series: 'holdfast_link_relayed{instance="n0", peer="n1", from_zone="a", to_zone="b"}', values: '1x40'}
       - {series: 'holdfast_peer_up{instance="n0", peer="n1"}', values: '1x40'}
@@ -42,6 +43,7 @@ tests:
   - name: a full line is told from a lossy one
     interval: 30s
     input_series:
+      - {series: 'up{job="holdfast", instance="n0"}', values: '1x20'}
       - {series: 'holdfast_link_loss_ratio{instance="n0", peer="n1", from_zone="a", to_zone="b"}', values: '0.2x20'}
       - {series: 'holdfast_link_full{instance="n0", peer="n1", from_zone="a", to_zone="b"}', values: '1x7 0 1x11'}
       - {series: 'holdfast_peer_up{instance="n0", peer="n1"}', values: '1x20'}
@@ -73,7 +75,9 @@ tests:
   - name: every other alert fires when its fault lasts
     interval: 30s
     input_series:
+      - {series: 'up{job="holdfast", instance="n0"}', values: '1x120'}
       - {series: 'up{job="holdfast", instance="n1"}', values: '0x120'}
+      - {series: 'up{job="holdfast", instance="n2"}', values: '1x120'}
       - {series: 'holdfast_replicas_without_leader{instance="n0"}', values: '3x120'}
       - {series: 'holdfast_groups_at_bare_majority{instance="n0"}', values: '2x120'}
       - {series: 'holdfast_groups_short_of_voters{instance="n0"}', values: '1x120'}
@@ -100,6 +104,34 @@ tests:
           - {labels: '{alertname="HoldfastDiskFull"}', value: 1}
           - {labels: '{alertname="HoldfastDiskStalled"}', value: 1}
           - {labels: '{alertname="HoldfastDiskFilling"}', value: 1}
+
+  - name: the loss of every node pages, and that of a zone's two does not
+    interval: 30s
+    input_series:
+      - {series: 'up{job="holdfast", instance="n0"}', values: '0x30'}
+      - {series: 'up{job="holdfast", instance="n1"}', values: '0x30'}
+      - {series: 'up{job="holdfast", instance="n2"}', values: '1x19 0x10'}
+      - {series: 'up{job="holdfast", instance="n3"}', values: '1x19 0x10'}
+      - {series: 'up{job="holdfast", instance="n4"}', values: '1x19 0x10'}
+    alert_rule_test:
+      - alertname: HoldfastClusterDown
+        eval_time: 9m
+      - alertname: HoldfastClusterDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "at least half of the nodes do not answer Prometheus, or it lists none; run holdfast doctor"}
+
+  - name: so does a list of targets that has become empty
+    interval: 30s
+    input_series:
+      - {series: 'up{job="holdfast", instance="n0"}', values: '1x9 stale'}
+    alert_rule_test:
+      - alertname: HoldfastClusterDown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: page, job: holdfast}
+            exp_annotations: {summary: "at least half of the nodes do not answer Prometheus, or it lists none; run holdfast doctor"}
 
   - name: a dispute pages for as long as it lasts, and so does a member that sends no hash
     interval: 30s
