@@ -75,7 +75,7 @@ The repeat ran on `b1067ec2` for 18 minutes, in three lanes on eight cores. The 
 | Seed | Schedules | Result |
 | --- | --- | --- |
 | 70101 | `power-history`, `-moves` and `-backups`, `s3-random`, `history-choked` and `-regroup`, both `dispute-`, both `city-`, `waves-faults` and `-spread` | All held. |
-| 70102 | All eight `shared-` | Seven held. In `shared-random`, `latest` was twice refused in a hole: [H920](bugs/H920-latest-is-refused-in-a-hole.md), open. Its answers, rewinds and rights held. |
+| 70102 | All eight `shared-` | Seven held. In `shared-random`, `latest` was twice refused in a hole: [H920](bugs/H920-latest-is-refused-in-a-hole.md), which was fixed before the release. Its answers, rewinds and rights held. |
 | 70103 | `graphs-many-relay`, `spans-outsiders`, `-moves`, `-upgrade` and `-stranded`, `majority-many-direct`, `random-many-relay`, `narrow-one-relay`, `choked-many-relay`, `disks-many-relay`, `healing-many-relay`, `repeats-few-relay`, `leases-many-direct`, `failover-many-direct`, `late-single-direct`, `features-random` and `-outages`, `contract` | All held. |
 | 70104 | The independent `stampede-many`, `crowded-one`, `random-power`, `flaky-fleet`, `collision-many`, `users`, `keys-few-relay`, `sick-disks` and `forgery-few` | All held. They judge 34 of its 80 promises. |
 

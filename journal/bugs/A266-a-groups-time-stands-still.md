@@ -17,6 +17,8 @@ Since an orderly stop keeps the steady time ([K25](K25-three-clocks-jump-ahead.m
 
 **Relative TTLs are fixed.** From level 6 they [count elapsed time](../ttl-clock.md), and `TestKeysExpireWhenOnlyTheDataRemembersAJump` has lost its mark. The date still stands still. So expired keys are swept late, and moves may abort.
 
+A tester also saw a move out of a restored group abort after the clocks had stepped back. By reading, that is the same wait.
+
 **Test.** `TestGroupsThatRanAheadByDifferentAmountsAgreeOnTheTime` in `internal/core` is expected to fail.
 
 **What a user would see.** `DBSIZE` counts expired keys, and moves may abort, for as long as the clocks were fast by.
