@@ -23,6 +23,7 @@ import (
 // A variant is a way to run the same steps. None may change what they do. The zero value is the plain one.
 type variant struct {
 	acrossSlots, cold, leaseReads bool
+	followerReads, restarts       bool
 	acl, rate, idleUser           bool
 	moves                         bool          // of slots and leaders, in the midst of steps
 	library                       string        // that the sender of the steps names
@@ -64,7 +65,11 @@ type player struct {
 }
 
 func newPlayer(v variant, seed uint64, trace io.Writer) *player {
-	c := New(Options{Seed: seed, Replicas: 3, Nodes: variantNodes, Groups: 2, ColdKeys: v.cold, LeaseReads: v.leaseReads, Trace: trace})
+	o := Options{Seed: seed, Replicas: 3, Nodes: variantNodes, Groups: 2, ColdKeys: v.cold, LeaseReads: v.leaseReads, Trace: trace}
+	if v.followerReads {
+		o.BusyReads = 1
+	}
+	c := New(o)
 	c.Config.Notify, _ = cluster.ParseEvents("KA")
 	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: Healthy.Delay + v.delay, Jitter: Healthy.Jitter} })
 	var toTags, toFamilies []string
@@ -83,10 +88,7 @@ func newPlayer(v variant, seed uint64, trace io.Writer) *player {
 	}
 	c.ExpectRecovery(SettleWithin)
 	for _, n := range c.nodes {
-		p.gateways[n.ID] = &gatewayState{users: v.users()}
-		for _, source := range []string{scriptThatReplies, scriptThatFails, scriptThatIsCostly} {
-			p.open(n.ID).send([]string{"SCRIPT", "LOAD", source}).await()
-		}
+		p.startGateway(n.ID)
 	}
 	subscriptions := [][]string{{"PSUBSCRIBE", "__keyspace@0__:*"}, {"SUBSCRIBE", "news"}, {"SUBSCRIBE", "marks"}}
 	for _, family := range families {
@@ -95,6 +97,24 @@ func newPlayer(v variant, seed uint64, trace io.Writer) *player {
 	p.listener = p.open(1).send(subscriptions...)
 	p.listener.await()
 	return p
+}
+
+func (p *player) startGateway(id cluster.NodeID) {
+	p.gateways[id], p.terminals[id] = &gatewayState{users: p.users()}, nil
+	for _, source := range []string{scriptThatReplies, scriptThatFails, scriptThatIsCostly} {
+		p.open(id).send([]string{"SCRIPT", "LOAD", source}).await()
+	}
+}
+
+// restartOne spends the rest of the day, in which TTLs end, on the restart of a node other than the listener's.
+func (p *player) restartOne() {
+	dusk, n := p.now.Truncate(day)+day-dawnLasts, pick(p.random, p.nodes[1:]...)
+	p.Run(p.upTo(noon + time.Second - p.now%day))
+	n.Crash()
+	p.Run(p.upTo(time.Second))
+	n.Start()
+	p.waitUntil(dusk - time.Second/2)
+	p.startGateway(n.ID)
 }
 
 func (p *player) waitUntil(moment time.Duration) { p.Run(max(0, moment-p.now)) }

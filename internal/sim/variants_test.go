@@ -27,7 +27,7 @@ func drawVariant(number int) variant {
 	half := func() bool { return random.IntN(2) == 0 }
 	v := variant{
 		acrossSlots: number%4 != 3, cold: half(), leaseReads: half(), acl: half(), rate: half(), idleUser: half(),
-		moves: number%3 == 2, library: pick(random, "", "", "go-redis", "ioredis", "redis-py"),
+		followerReads: half(), restarts: half(), moves: number%3 == 2, library: pick(random, "", "", "go-redis", "ioredis", "redis-py"),
 		delay: pick(random, 0, 5*time.Millisecond, 5*time.Millisecond, 10*time.Millisecond),
 	}
 	if v.moves {
@@ -36,7 +36,7 @@ func drawVariant(number int) variant {
 	return v
 }
 
-// Each case plays the same random steps on two clusters with no faults: a plain one, and a variant.
+// Each case plays the same random steps on two clusters: a plain one, and a variant.
 // Their clients must see the same, but for what the manual lists: see excuse.
 func TestVariantsOfOneWorkloadAgree(t *testing.T) {
 	var mutex sync.Mutex
@@ -109,6 +109,10 @@ func (m *match) run(d *stepDrawer) error {
 		return err
 	}
 	for range daysInACase {
+		if m.varied.restarts && m.varied.chance(0.5) {
+			m.varied.restartOne()
+			m.slack += 4 * m.varied.roundTrip()
+		}
 		if err := m.play(d.night()); err != nil {
 			return err
 		}
