@@ -134,8 +134,11 @@ func (cs *Clients) token() string {
 
 func (cs *Clients) requestID() string {
 	cs.serial++
-	date := cs.cluster.Wall().UnixMilli()
-	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", date>>16, date&0xffff, cs.serial)
+	return idDated(cs.cluster.Wall(), cs.serial)
+}
+
+func idDated(date time.Time, serial int) string {
+	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", date.UnixMilli()>>16, date.UnixMilli()&0xffff, serial)
 }
 
 func (cs *Clients) send(n *Node, done func(*Call), args ...string) {

@@ -22,7 +22,7 @@ func (o *onceClient) newID(date time.Time) string {
 	if date.After(o.latest) {
 		o.latest = date
 	}
-	o.ids = append(o.ids, fmt.Sprintf("%08x-%04x-7000-8000-%012x", date.UnixMilli()>>16, date.UnixMilli()&0xffff, len(o.ids)))
+	o.ids = append(o.ids, idDated(date, len(o.ids)))
 	return o.ids[len(o.ids)-1]
 }
 

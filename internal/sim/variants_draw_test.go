@@ -274,10 +274,16 @@ func (d *stepDrawer) transaction(family func() string) order {
 // newID is new, old, about to expire, long expired, or dated far ahead.
 func (d *stepDrawer) newID() string {
 	const retention = cluster.DefaultIDRetention
-	age := pick(d.Rand, 0, 0, 0, retention/2, retention/2, retention-noon, retention+time.Duration(1+d.IntN(100))*time.Hour)
+	age := pick(d.Rand, 0, 0, 0, retention/2, retention/2, retention-noon, d.hours())
 	if d.IntN(40) == 0 {
 		age = -time.Hour
 	}
+	return d.idAged(age)
+}
+
+func (d *stepDrawer) hours() time.Duration { return time.Duration(1+d.IntN(100)) * time.Hour }
+
+func (d *stepDrawer) idAged(age time.Duration) string {
 	d.serial++
 	return idDated(d.dawn.Add(-age), d.serial)
 }
@@ -332,6 +338,23 @@ func (d *stepDrawer) watchedStep() step {
 	return s
 }
 
+// backlogStep is a pipeline for one slot, and so one entry, from a client that has been away for hours.
+func (d *stepDrawer) backlogStep(family string) (s step) {
+	for range d.IntN(3) {
+		o := d.fill("INCR key", family)
+		o.id = d.idAged(d.hours())
+		s.orders = append(s.orders, o)
+	}
+	for range 2 + d.IntN(5) {
+		o := d.command(family)
+		if d.IntN(8) == 0 {
+			o = d.script(func() string { return family })
+		}
+		s.orders = append(s.orders, d.perhapsOnce(o, 90))
+	}
+	return s
+}
+
 // wakingStep pushes to a key that a client waits for.
 func (d *stepDrawer) wakingStep() step {
 	family := d.family()
@@ -356,14 +379,8 @@ func (d *stepDrawer) step() (s step) {
 		s.orders = d.list(d.Pick(aloneTemplates))
 	case choice < 50:
 		s = d.watchedStep()
-	case choice < 70: // these share an entry
-		for range 2 + d.IntN(6) {
-			o := d.command(family)
-			if d.IntN(8) == 0 {
-				o = d.script(func() string { return family })
-			}
-			s.orders = append(s.orders, d.perhapsOnce(o, 90))
-		}
+	case choice < 70:
+		s = d.backlogStep(family)
 	case choice < 90: // commands across slots within a transaction across slots
 		s.orders = []order{{words: []string{"EXEC"}, parts: []order{d.command(family), inFamilies(d.Expand(d.Pick(spanningTemplates)), d.family)}}}
 	case choice < 96:
@@ -401,8 +418,4 @@ func (d *stepDrawer) night() step {
 	s := d.amongOthers(step{night: true, orders: d.list("KEYS * ; DBSIZE ALL")})
 	s.watchers = append(s.watchers, d.anyKey(d.family()), d.family()+"h")
 	return s
-}
-
-func idDated(date time.Time, serial int) string {
-	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", date.UnixMilli()>>16, date.UnixMilli()&0xffff, serial)
 }
