@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	needlessAbort    excuse = "watches of absent keys aborted after a move"
 	keyOrder         excuse = "listings had the keys in another order"
 	randomChoice     excuse = "random choices differed"
+	storedSize       excuse = "MEMORY USAGE counted a few more or fewer stored bytes"
+	ownClock         excuse = "TIME was read at another moment"
 	laterDeadline    excuse = "times differed by no more than a command took"
 	estimatedDate    excuse = "times differed as the bounds on the date did"
 )
@@ -139,7 +142,9 @@ func (m *match) sameReply(o order, got, want resp.Reply) bool {
 	case name == "KEYS" || name == "SCAN":
 		return m.excusedAs(keyOrder, sameInAnyOrder(showEach(got.Elements), showEach(want.Elements)))
 	case name == "TIME":
-		return true
+		return m.excusedAs(ownClock, true)
+	case name == "MEMORY": // a record holds its version and its deadline, in as few bytes as they need
+		return m.excusedAs(storedSize, max(got.Int-want.Int, want.Int-got.Int) <= binary.MaxVarintLen64)
 	case strings.HasSuffix(name, "TTL") || strings.HasSuffix(name, "EXPIRETIME"):
 		unit := time.Second
 		if strings.HasPrefix(strings.TrimPrefix(name, "H"), "P") {
