@@ -17,7 +17,7 @@ type restoreGroupsCommand struct {
 	OtherCluster bool `help:"Allow a backup that was taken of another cluster, or that does not show which."`
 	// DropUnfinished is off because such a copy may have the only record of recent writes. Give it if
 	// the move had copied too little to be of use. See journal/bugs/H1258-restore-groups-erases-a-targets-copy.md.
-	DropUnfinished bool `help:"Delete what a lost group had yet moved to another, and take those slots from the backup too."`
+	DropUnfinished bool `help:"Delete what a lost group had yet moved to another, and take those slots from the backup too. Do without any living group's file that cannot be read."`
 	// AcceptLoss is off because the step cannot be undone. Give it once no copy can be found. See journal/restoring-one-group.md.
 	AcceptLoss bool `help:"Give the groups up, with their writes since the backup. Without this, nothing changes."`
 	privilegedFlags

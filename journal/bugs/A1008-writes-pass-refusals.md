@@ -19,3 +19,5 @@ An application that resent the refused command would overwrite its later write.
 A follower's marks now end with the one that it follows, and only a mark of all slots outlasts such a pause. `TestFollowersAcrossSlotsDoNotProlongARefusal` and `TestARefusalEndsOnceNoInputIsWaiting` failed before that.
 
 **Test.** `TestNoWritePassesARefusedCommandOfItsSlot` in `internal/gateway/session` failed in 29 of its 32 cases before the fix, and the testers' three scripts pass.
+
+**`FLUSHALL`.** A second tester saw, by reading, that it had no slots, so a write could pass its refusal and it could pass a write's. It now counts as being in every slot. `TestAFlushKeepsItsPlaceAmongRefusals` failed first, both ways round.

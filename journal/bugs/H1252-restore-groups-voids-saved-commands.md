@@ -18,6 +18,9 @@ It is the twin of [H850](H850-restore-tags-drops-the-lent-half.md), whose fix re
 | Plant the outcome at the living home | That needs a new step, and a cluster that has lost a group cannot be finalized. |
 | Load the slots as `restore-tags` does | That regroups them, which changes their TTL clocks a second time. |
 
+**A fault in the first fix.** A second tester, also a model, found that a living group's missing or damaged file now stopped the restore for good, with an error that named no file. The command still refuses, since it cannot prove that it has those writes.
+It now names the file, and `--drop-unfinished` does without it.
+
 **Cost.** The check of each lost group's file now decodes it. If it has open loans, the files of their homes are read too, and if one has an outcome, the file is loaded into the temporary directory.
 
 **Test.** `TestALostGroupGetsTheWritesThatItsBackupHoldsOnlyAsOutcomes` in `internal/admin/backup`, at levels 6 and 7. With the Returns left out it said `3 loans are open`. The tester's script passes.

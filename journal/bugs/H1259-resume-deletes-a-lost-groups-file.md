@@ -8,6 +8,11 @@
 
 **Cause.** With no cut, a run looked only for the files of groups that were open. And of two files that serve a slot it took the one with the higher epoch, which a restore has although its data is older.
 
-**Fix.** A run keeps the file of any group that an earlier run saved. A removed group's file is preferred to one whose epoch has leapt as a restore's does. The leap alone does not decide, since the lower claim may be that of a living group which has forgotten a move.
+**Fix.** A run keeps the file of any group that an earlier run saved. The backup's plan records the register's revision at its start. A restore after that gives epochs above that revision's, and any file with a lower claim is preferred to such a one.
+A lower claim does not win over an earlier restore, since it may be that of a living group which has forgotten a move.
 
-**Test.** `TestASlotIsNotTakenFromARestoreIfItsLostOwnerWasSaved` in `internal/admin/backup` failed without the preference. Only the tester's script covers the keeping of the file. It passes, also in the form that begins with a cut.
+**Two faults in the first fix,** which a second tester found. It preferred the earlier file only if that file's own group had been removed, so a slot that moved on before the loss was still taken from the restore.
+And a 503 from the store passed for a damaged file, which was then deleted. A saved file is now given up only if it is missing, or has been read whole and has another checksum.
+
+**Tests.** `TestASlotIsNotTakenFromARestoreSinceTheBackupBegan` and `TestASavedFileIsNotGivenUpForAFailureToReadIt` in `internal/admin/backup`. An earlier form of the first failed without the preference, and the second was not run without its fix.
+Only the testers' scripts cover the keeping of a removed group's file. All four forms showed the bug, and pass now.

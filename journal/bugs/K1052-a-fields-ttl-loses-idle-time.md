@@ -16,7 +16,7 @@ An entry that only sets the lag of request IDs also put the next count off by 5 
 | Option | Why it lost |
 | --- | --- |
 | Give such a hash an expiry entry, from level 7 | It helps neither before `finalize`, nor for the hashes that are stored already. |
-| Count in every group that has keys | It is one line, and we tried it. No group would ever be idle, the catalog included. Two tests of `internal/core` failed with it, `TestAFounderTakesNoStraysIDWhileItsCatalogIsBorn` and the script `members_paused_founder`, and we did not trace why. |
+| Count in every group that has keys | It is one line, and we tried it. No group would ever be idle, the catalog included. Two tests of `internal/core` failed with it, `TestAFounderTakesNoStraysIDWhileItsCatalogIsBorn` and the script `members_paused_founder`, and we did not trace why. With only the test of keys changed, the first passes. The script then fails a claim of time: a removed node, long paused, has not heard of its removal within 5 s. |
 
 **Cost.** An idle group that has keys, and was begun before level 7, logs a small entry every 5 s. Any group with a TTL did already.
 

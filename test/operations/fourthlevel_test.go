@@ -56,8 +56,16 @@ func TestFieldTTLsAndEmptyPopsAreStoredAsTheLastReleaseStoresThem(t *testing.T) 
 func TestAnAddedGroupHasTheLevelOfItsCluster(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	old, newest := buildOlderRelease(t, mutant.LastRelease), program(labtest.Binary(t))
-	c := old.found(t, lab.Options{Nodes: 3, Replicas: 3})
+	for commit, at := range map[string]level.Level{releaseOfFifthLevel: level.Fifth, mutant.LastRelease: level.Sixth} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			addGroupsBeside(t, buildOlderRelease(t, commit), at)
+		})
+	}
+}
+
+func addGroupsBeside(t *testing.T, old program, at level.Level) {
+	c, newest := old.found(t, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
 	storeEveryKind(t, c)
 	run := func(commands ...string) {
 		t.Helper()
@@ -67,7 +75,7 @@ func TestAnAddedGroupHasTheLevelOfItsCluster(t *testing.T) {
 	}
 	newest.restartInTurn(t, c, allNodes[:2])
 	run("add-groups 1", "remove-group 0", "compare")
-	expectLevel(t, c, level.Fifth)
+	expectLevel(t, c, at)
 	old.restartInTurn(t, c, allNodes[:2])
 
 	newest.roll(t, c)

@@ -76,7 +76,7 @@ func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 			c, backup := old.found(t, lab.Options{Groups: 3}), filepath.Join(t.TempDir(), "backup")
 			fill(t, c)
 			old.restartInTurn(t, c, allNodes) // which puts that much in the tables
-			must(t, plainClient(t, c).Set(t.Context(), "last", "in the log", time.Hour).Err())
+			must(t, plainClient(t, c).Do(t.Context(), "SET", "last", "in the log", "EXAT", time.Now().Add(time.Hour).Unix()).Err())
 			want := contents(t, c)
 			expectContents := func(when string) {
 				t.Helper()

@@ -232,7 +232,7 @@ func unowned(leaders []*leader, foundedGroups int) int {
 			parts = append(parts, &part{group: int(g), claims: claims})
 		}
 	}
-	return len(assignSlots(parts))
+	return len(assignSlots(parts, 0))
 }
 
 // end lets the nodes release their data. One that misses this hears of it from its groups' leaders, or gives up in time.

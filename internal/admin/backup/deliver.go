@@ -177,12 +177,18 @@ func (l *LostGroups) handover(from cluster.GroupID, move kv.Move) kv.Handover {
 	return kv.Handover{From: from, Groups: l.Cluster.Groups, Move: move}
 }
 
+// eraOf returns the register's revision at its last change of a group. A restore that begins later gives epochs of a later era.
+func eraOf(config *cluster.Config) (era uint64) {
+	for _, record := range config.GroupRecords {
+		era = max(era, record.Revision)
+	}
+	return era
+}
+
 // lastEpoch cannot go by claims alone, since those of an earlier restore may have been lost with its group.
 // Each restore gives a group up at a later revision of the register, and that is never lost.
 func (l *LostGroups) lastEpoch(owners records) (last uint64) {
-	for _, record := range l.Cluster.GroupRecords {
-		last = max(last, record.Revision*epochsPerRevision)
-	}
+	last = eraOf(l.Cluster) * epochsPerRevision
 	claims := slices.Clone(l.Cluster.MovedSlots)
 	for _, o := range owners {
 		claims = append(claims, o.Claims...)
@@ -256,7 +262,7 @@ func (l *LostGroups) pack(ctx context.Context, survey *api.Survey, m *manifest, 
 		target = survey.Catalog.Level
 	}
 	restoring := kv.NewRestoring(target, l.Cluster.IDRetention, func(p *kv.MigrationBatch) error { return cmp.Or(send(p), ctx.Err()) })
-	if err := giveSettled(restoring, l.Dir, m.parts, slots); err != nil {
+	if err := giveSettled(restoring, l.Dir, m.parts, slots, l.DropUnfinished); err != nil {
 		return err
 	}
 	return restoring.Finish(rand.Uint64())

@@ -33,6 +33,7 @@ type LostGroups struct {
 	// Gone names the silent nodes, of which the operator says that they will never run again on their present disks.
 	Gone []string
 	// DropUnfinished allows it to delete what a lost group had yet moved to a living one. Otherwise those slots are not restored.
+	// It also allows it to do without the commands across slots whose outcomes are in a file that it cannot read.
 	DropUnfinished bool
 	Out            io.Writer // which must be safe for concurrent use
 
@@ -239,7 +240,7 @@ func (l *LostGroups) findSavedSinceForgottenMove(m *manifest, owners records) er
 }
 
 // checkOrigin needs evidence that the backup is of this cluster: its ID, or else the birth of a living group.
-// It passes over files that are missing, since only those of the lost slots need be there.
+// It passes over files that are missing, since a living group's need not be there.
 func (l *LostGroups) checkOrigin(m *manifest, s *api.Survey) error {
 	const advice = "give --other-cluster if this one was restored from it"
 	own := cluster.ID(s.Catalog.Birth)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -29,8 +30,6 @@ type part struct {
 	claims []cluster.SlotRange
 	// mended is the epoch of the last mend that the file's group took part in. Nor does it keep that.
 	mended uint64
-	// isRemoved says that the file's group has been removed since. The manifest does not keep that either.
-	isRemoved bool
 }
 
 func groupPath(dir string, group int) string { return (&part{group: group}).path(dir) }
@@ -90,19 +89,16 @@ func slotsAtBirth(groups int) []cluster.SlotSet {
 // assignSlots gives each slot to one part at most, and returns the slots that none can have.
 //
 // Any file whose group served a slot will do: it was copied after the backup began, and a group that
-// serves a slot has all its earlier writes. Of several, the latest owner's is the newest, unless
-// that had the slot from a restore, after the earlier one was given up. A restore leaps by about lostEpochs.
-func assignSlots(parts []*part) (missing []int) {
+// serves a slot has all its earlier writes. Of several, the latest owner's is the newest, unless that has the slot
+// from a restore since the backup began. So a file of an earlier era comes first, and begunAt is the era of that beginning.
+func assignSlots(parts []*part, begunAt uint64) (missing []int) {
+	eraOf := func(epoch uint64) uint64 { return max(begunAt, epoch/epochsPerRevision) }
 	holders, epochs := make([]*part, cluster.Slots), make([]uint64, cluster.Slots)
 	for _, p := range parts {
 		p.slots = cluster.SlotSet{}
 		for _, claim := range p.claims {
 			for slot := claim.First; slot <= claim.Last && int(claim.Group) == p.group; slot++ {
-				isBetter := claim.Epoch >= epochs[slot]
-				if holders[slot] != nil && max(claim.Epoch, epochs[slot])-min(claim.Epoch, epochs[slot]) >= lostEpochs/2 {
-					isBetter = isBetter && !holders[slot].isRemoved || !isBetter && p.isRemoved
-				}
-				if isBetter {
+				if holders[slot] == nil || cmp.Or(cmp.Compare(eraOf(epochs[slot]), eraOf(claim.Epoch)), cmp.Compare(claim.Epoch, epochs[slot])) >= 0 {
 					holders[slot], epochs[slot] = p, claim.Epoch
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -22,7 +23,7 @@ func TestEachSlotIsTakenFromItsLatestOwner(t *testing.T) {
 		{group: 1, claims: []cluster.SlotRange{claim(0, 0, 1, 1), claim(8192, 16382, 1, 0), claim(16383, 16383, 0, 2)}},
 		{group: 0, claims: []cluster.SlotRange{claim(0, 8191, 0, 0)}},
 	}
-	missing := assignSlots(parts)
+	missing := assignSlots(parts, 0)
 	again := lastOwners(missing, (&cluster.Config{Groups: 2}).FirstSlots(), parts)
 	if got := fmt.Sprint(&parts[0].slots, &parts[1].slots, missing, again); got != "0,8192-16382 1-8191 [16383] [0]" {
 		t.Errorf("got %s", got)
@@ -90,18 +91,33 @@ func TestASnapshotThatCannotBeReadBackIsNotSaved(t *testing.T) {
 	}
 }
 
-// H1259. Group 0 was saved, and slot 0 then went to group 2 by a move or by a restore from an older backup.
-func TestASlotIsNotTakenFromARestoreIfItsLostOwnerWasSaved(t *testing.T) {
+// H1259. Group 0 was saved, and slot 0 then went to group 2 by a move or by a restore from an older backup. If that
+// restore came before the backup began, group 0 has forgotten a move, and its claim is stale.
+func TestASlotIsNotTakenFromARestoreSinceTheBackupBegan(t *testing.T) {
+	const restored = 3*epochsPerRevision + lostEpochs
 	for _, test := range []struct {
-		epoch            uint64
-		removed, isFirst bool
-	}{{2, true, false}, {epochsPerRevision, true, true}, {epochsPerRevision, false, false}} {
-		first := &part{group: 0, isRemoved: test.removed, claims: []cluster.SlotRange{{Group: 0, Epoch: 1}}}
+		epoch, begunAt uint64
+		isFirst        bool
+	}{{2, 0, false}, {restored, 2, true}, {restored + 1, 0, true}, {restored, 3, false}} {
+		first := &part{group: 0, claims: []cluster.SlotRange{{Group: 0, Epoch: 1}}}
 		heir := &part{group: 2, claims: []cluster.SlotRange{{Group: 2, Epoch: test.epoch}}}
 		for _, parts := range [][]*part{{first, heir}, {heir, first}} {
-			if assignSlots(parts); first.slots.Has(0) != test.isFirst || heir.slots.Has(0) == test.isFirst {
+			if assignSlots(parts, test.begunAt); first.slots.Has(0) != test.isFirst || heir.slots.Has(0) == test.isFirst {
 				t.Errorf("with %+v, the first file has the slots %q", test, &first.slots)
 			}
 		}
+	}
+}
+
+// H1259. A directory in the file's place stands for a store that fails. The cluster has no node, so a new copy fails too.
+func TestASavedFileIsNotGivenUpForAFailureToReadIt(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.Mkdir(groupPath(dir, 0), 0o700))
+	var said strings.Builder
+	survey := api.NewSurvey(&cluster.Config{Groups: 1}, nil, nil)
+	run := &taking{unfinished: &unfinished{dir: dir}, earlier: map[int]receipt{0: {}}, progress: &progress{out: &said}, layout: &layout{passed: survey}}
+	run.origin.passed = survey
+	if err := run.copyGroup(t.Context(), survey, &groupCopy{}); !strings.Contains(fmt.Sprint(err), "only if you delete it") || said.Len() > 0 {
+		t.Errorf("it ended with %v, and said %q", err, &said)
 	}
 }

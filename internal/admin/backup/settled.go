@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -17,25 +18,31 @@ import (
 // living cluster, their loans are ended by the outcomes in the backup. Any other loan is left for its home to settle.
 
 // giveSettled passes on some slots of a backup. It checks the checksum of each file that it needs first.
-func giveSettled(restoring *kv.Restoring, dir string, parts []*part, slots *cluster.SlotSet) error {
+// If it may drop what is unfinished, it does without any home's file that it cannot read.
+func giveSettled(restoring *kv.Restoring, dir string, parts []*part, slots *cluster.SlotSet, dropUnfinished bool) error {
 	var saved kv.SavedLoans
-	isRead := map[*part]bool{}
-	read := func(wanted *cluster.SlotSet) error {
-		for _, p := range parts {
-			if p.slots.Shared(wanted) == 0 || isRead[p] {
-				continue
-			}
-			isRead[p] = true
-			if err := verify(p.path(dir), p.contents, func(file io.Reader) error { return saved.Read(&p.slots, storage.PairsOf(file)) }); err != nil {
-				return err
-			}
+	read := func(p *part) error {
+		err := verify(p.path(dir), p.contents, func(file io.Reader) error { return saved.Read(&p.slots, storage.PairsOf(file)) })
+		if err != nil { // the checksum's error is the plainer one, and names the file
+			return cmp.Or(verify(p.path(dir), p.contents, unread), err)
 		}
 		return nil
 	}
-	if err := read(slots); err != nil {
-		return err
-	} else if err := read(new(saved.HomesOf(slots))); err != nil {
-		return err
+	for _, p := range parts {
+		if p.slots.Shared(slots) == 0 {
+			continue
+		} else if err := read(p); err != nil {
+			return err
+		}
+	}
+	homes := saved.HomesOf(slots)
+	for _, p := range parts {
+		if p.slots.Shared(slots) > 0 || p.slots.Shared(&homes) == 0 {
+			continue
+		} else if err := read(p); err != nil && !dropUnfinished {
+			return fmt.Errorf("the file of group %d may hold the last writes to keys that the lost slots had lent it: %w. "+
+				"Fetch that file, or give --drop-unfinished to do without those writes", p.group, err)
+		}
 	}
 	for _, p := range parts {
 		var err error

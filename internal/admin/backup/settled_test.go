@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -86,7 +87,7 @@ func TestALostGroupGetsTheWritesThatItsBackupHoldsOnlyAsOutcomes(t *testing.T) {
 			_, err := kv.ReadReceipt(target.apply(h.Deliver(batch)).Reply)
 			return err
 		})
-		check(t, errors.Join(giveSettled(restoring, dir, parts, h.Slots), restoring.Finish(0)))
+		check(t, errors.Join(giveSettled(restoring, dir, parts, h.Slots, false), restoring.Finish(0)))
 
 		if open := target.machine.TakeLoanChanges().List; len(open) != 1 {
 			t.Fatalf("at level %d, %d loans are open; want only the one that has no outcome", at, len(open))
@@ -96,6 +97,14 @@ func TestALostGroupGetsTheWritesThatItsBackupHoldsOnlyAsOutcomes(t *testing.T) {
 		} {
 			if got := strings.Join(strings.Fields(string(target.apply(*requestOf(command)).Reply)), " "); got != want {
 				t.Errorf("at level %d, %s gave %q; want %q", at, command, got, want)
+			}
+		}
+
+		check(t, os.WriteFile(parts[1].path(dir), []byte("damaged"), 0o600))
+		for _, drops := range []bool{false, true} {
+			err := giveSettled(kv.NewRestoring(at, time.Minute, func(*kv.MigrationBatch) error { return nil }), dir, parts, h.Slots, drops)
+			if (err == nil) != drops || err != nil && !strings.Contains(err.Error(), parts[1].path(dir)) {
+				t.Errorf("without the home's file, and with %t for dropping, it ended with %v", drops, err)
 			}
 		}
 	}

@@ -71,7 +71,8 @@ func unclaim(dir string) error { return files.RemoveAll(claimPath(dir)) }
 // plan is what the first run of a backup leaves for those that resume it. It is never rewritten.
 type plan struct {
 	Begun  time.Time `json:"begun"`
-	Groups int       `json:"groups"` // at the cluster's birth
+	Groups int       `json:"groups"`        // at the cluster's birth
+	Era    uint64    `json:"era,omitempty"` // see eraOf
 }
 
 // receipt says that a group's file was saved whole and checked, and which cluster it came from.

@@ -62,6 +62,8 @@ func (p *part) verify(ctx context.Context, dir string, foundedGroups int) error 
 	})
 }
 
+var errChecksum = errors.New("does not match the manifest's checksum")
+
 // verify holds a file against its SHA-256. On the way, inspect may read as much of it as it likes.
 func verify(path string, want contents, inspect func(io.Reader) error) error {
 	file, err := files.Open(path)
@@ -77,7 +79,7 @@ func verify(path string, want contents, inspect func(io.Reader) error) error {
 		return err
 	}
 	if read.contents() != want {
-		return fmt.Errorf("%s does not match the manifest's checksum; use another copy of the backup", path)
+		return fmt.Errorf("%s %w; use another copy of the backup", path, errChecksum)
 	}
 	return nil
 }

@@ -181,8 +181,8 @@ func (d *driver) expect(want string) {
 
 func (d *driver) expectNothingHeld() {
 	d.t.Helper()
-	if d.account.held != 0 || d.account.claimed != 0 || d.Replies().Held() != 0 || !d.session.Idle() {
-		d.t.Errorf("the session holds %d bytes of commands and %d of replies, and claims %d", d.account.held, d.Replies().Held(), d.account.claimed)
+	if held := d.account.held + d.Unlimited.Commands().Held(); held != 0 || d.account.claimed != 0 || d.Replies().Held() != 0 || !d.session.Idle() {
+		d.t.Errorf("the session holds %d bytes of commands and %d of replies, and claims %d", held, d.Replies().Held(), d.account.claimed)
 	}
 }
 

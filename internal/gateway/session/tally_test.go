@@ -52,3 +52,17 @@ func TestATallyAsksAGroupThatOnlyAReplyNames(t *testing.T) {
 	}
 	d.expect("+OK")
 }
+
+// A1008. Whichever of the two was refused and is sent again, it would otherwise land on the wrong side of the other.
+func TestAFlushKeepsItsPlaceAmongRefusals(t *testing.T) {
+	for _, commands := range [][]string{{"FLUSHALL", "SET k 1"}, {"SET k 1", "FLUSHALL"}} {
+		d := drive(t)
+		d.send(NeedsInput, commands...)
+		d.complete(always("-TRYAGAIN overloaded"))
+		if d.advance(); len(d.calls) > 0 {
+			t.Errorf("%s was started after the refusal of %s", commands[1], commands[0])
+			continue
+		}
+		d.expect("-TRYAGAIN -TRYAGAIN")
+	}
+}
