@@ -26,6 +26,9 @@ and a write that crosses it three times misses its deadline. `go test ./internal
 **Test.** `go test ./internal/sim -v -run DeepBufferLeaves` has cases 218 and 398. Both were seen to fail without the fix, and so was the first
 reproduction, case 38 of `TestLinesTooNarrowForTheLoad`. A change of timing draws these cases anew, and no test pins each of the four rules by itself.
 
+With room for just the load, 30% loss and that buffer, 2 of 30 cases leave one to four requests in doubt, both at `b000eee8` and at `59461009` (`-run TestLinesTooNarrowForTheLoad -first 11 -cases 450 -shards 15`).
+Which cases they are changes with any change of a packet's size. The test marks up to five such requests on those lines alone.
+
 **Review.** Nobody else has tried to break it yet.
 
 **What a user would see.** A few writes end as `UNKNOWN` during an overload.
