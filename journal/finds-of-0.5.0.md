@@ -17,7 +17,7 @@ It leaves out the reports' trifles and leads, and what later testers found.
 | 7 | `SCAN` misses a confirmed key while a slot moves, or never ends beside commands across slots | [H1109](bugs/H1109-scan-forgets-what-it-waits-for.md) | fixed |
 | 8 | A group that is down holds up a key of a healthy group | [H1400](bugs/H1400-a-dead-lender-holds-a-healthy-key.md) | partly fixed |
 | 9 | A home that is down uses up a healthy group's loans | [H1401](bugs/H1401-a-dead-home-uses-up-a-lenders-loans.md) | open |
-| 10 | A TTL that is given across slots begins only when the key comes back | [H1105](bugs/H1105-a-lent-keys-ttl-stands-still.md) | fixed |
+| 10 | A TTL that is given across slots begins only when the key comes back | [H1105](bugs/H1105-a-lent-keys-ttl-stands-still.md) | partly fixed |
 | 11 | Small collections get `CROSSSLOT` outside the home | [H1402](bugs/H1402-small-collections-get-crossslot.md) | open |
 | 12 | A watched `EXEC` passes a refused write outside its home | [A1002](bugs/A1002-a-watched-exec-passes-a-refusal-in-another-slot.md) | fixed |
 | 13 | `WATCH` misses a lent key that came and went | [H1107](bugs/H1107-watch-misses-a-lent-key-that-came-and-went.md) | fixed |
@@ -35,7 +35,7 @@ It leaves out the reports' trifles and leads, and what later testers found.
 
 | Find | What happens | Bug | State |
 | --- | --- | --- | --- |
-| 1 | A TTL that is given across slots begins only when the key comes back | [H1105](bugs/H1105-a-lent-keys-ttl-stands-still.md) | fixed |
+| 1 | A TTL that is given across slots begins only when the key comes back | [H1105](bugs/H1105-a-lent-keys-ttl-stands-still.md) | partly fixed |
 
 ## Stress (stress)
 

@@ -94,7 +94,7 @@ Testers, which were models, found no fault in the commit. They found eleven wher
 Each bug's file has its options. Three decisions differ from what the review of the design proposed:
 
 - [A Return still needs a permit](bugs/H1100-a-return-that-never-fits.md), and only its limit is lifted. [One class of request](bugs/H1101-limits-refuse-the-end-of-a-loan.md) passes the other limits.
-- [The lender keeps its own reading of the Lend](bugs/H1105-a-lent-keys-ttl-stands-still.md), so no home converts anything.
+- [The lender keeps its own reading of the Lend](bugs/H1105-a-lent-keys-ttl-stands-still.md), so no home converts anything. [Only constant TTLs](bugs/H1120-a-computed-ttl-ends-early.md) count from it.
 - [A page of `SCAN` lists a lent key that was live](bugs/H1108-scan-misses-a-renewed-key.md), and does not wait for it.
 
 These are the four steps of an `MSET` on one machine in memory, in microseconds, in turn with `b000eee8` on a busy host. They include all other changes to `kv` up to then.

@@ -120,6 +120,18 @@ func (r *Request) HasScript() bool {
 	return false
 }
 
+// hasConstantTTLs reports whether each relative TTL that a command gives is the client's own, and so may count from any moment after it
+// was sent. One that depends on a clock at the Run would end early if it counted from the Lend. A script can compute such a TTL, and GT weighs one against a date.
+func hasConstantTTLs(body []byte) bool {
+	for c := range commandsIn(body) {
+		isExpire := string(c.name) == "expire" || string(c.name) == "pexpire"
+		if isScript(c.name) || isExpire && slices.ContainsFunc(c.args(nil), func(arg []byte) bool { return is(arg, "gt") }) {
+			return false
+		}
+	}
+	return true
+}
+
 // mayUseAcross reports whether a script may run a command that has keys outside its slot. It must have declared those.
 func (x *execution) mayUseAcross(spec *Spec, args [][]byte, severalSlots bool) bool {
 	if _, may := spanning[spec.Name]; severalSlots && !may {
@@ -416,10 +428,12 @@ func (r *Request) growthOfStep() Growth {
 	return Growth(wire.NewReader(terms).UpTo(uint64(Adds)))
 }
 
+// appendCopies gives one bit to Withheld, which is read only on the way to the home, and to FromLend, which is read only on the way back.
+// A lender of the sixth level so takes the outcome of a home of the seventh.
 func appendCopies(b []byte, copies ...keyspace.Copy) []byte {
 	for _, c := range copies {
 		b = slices.Grow(b, len(c.Key)+len(c.Value)+4*itemOverhead)
-		b = wire.Append(wire.AppendBytes(wire.AppendBytes(b, c.Key), c.Value), uint64(c.Kind), uint64(c.Deadline), wire.Flags(c.Withheld, c.KeepsDeadline, c.WasLive))
+		b = wire.Append(wire.AppendBytes(wire.AppendBytes(b, c.Key), c.Value), uint64(c.Kind), uint64(c.Deadline), wire.Flags(c.Withheld || c.FromLend, c.KeepsDeadline, c.WasLive))
 	}
 	return b
 }
@@ -429,6 +443,7 @@ func readCopies(r *wire.Reader) (copies []keyspace.Copy) {
 	for r.More() {
 		c := keyspace.Copy{Key: r.Bytes(), Value: r.Bytes(), Kind: keyspace.Kind(r.UpTo(uint64(keyspace.KindExpiringHash))), Deadline: int64(r.Uint())}
 		r.Flags(&c.Withheld, &c.KeepsDeadline, &c.WasLive)
+		c.FromLend = c.Withheld
 		copies = append(copies, c)
 	}
 	return copies

@@ -1,10 +1,13 @@
 package kv
 
 import (
+	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -36,6 +39,37 @@ func TestALentKeysTTLCountsFromTheLend(t *testing.T) {
 	}
 }
 
+// H1120. Each command makes {b} last until 5,000 ms after the Lend at least, by what it finds at the Run.
+func TestATTLThatDependsOnTheRunNeverEndsEarly(t *testing.T) {
+	for _, command := range []string{
+		"EVAL redis.call('pexpire',KEYS[2],redis.call('pttl',KEYS[1])) 2 {a}lease {b}",
+		"EVAL (function(t)redis.call('pexpire',KEYS[1],ARGV[1]-t[1]*1000-math.floor(t[2]/1000))end)(redis.call('time')) 1 {b} DATE",
+		"PEXPIREAT {b} DATE ; PEXPIRE {b} 4001 gt",
+	} {
+		c := newCities(t)
+		c.want("OK", "SET", "{a}lease", "1", "PX", "5000")
+		c.want("OK", "SET", "{b}", "1")
+		c.slowly(1000, 0, strings.ReplaceAll(command, "DATE", strconv.FormatInt(c.a.now+5000, 10)))
+		if left, _ := strconv.Atoi(c.b.do("PTTL", "{b}")); left < 4000 {
+			t.Errorf("%s left %d ms of 4000", command, left)
+		}
+	}
+}
+
+// H1105.
+func TestAScriptsTTLRunsWhileItsKeyIsLent(t *testing.T) {
+	c := newCities(t)
+	c.slowly(0, 2000, "EVAL redis.call('set',KEYS[1],1,'px',5000) 1 {b}")
+	left, _ := strconv.Atoi(c.b.do("PTTL", "{b}"))
+	var symptom error
+	if left < 3000 {
+		t.Fatalf("only %d ms are left", left)
+	} else if left > 3000 {
+		symptom = knownbug.UpTo(5000, left, fmt.Errorf("%d ms of 5000 are left after 2000", left))
+	}
+	knownbug.Expect(t, "H1105", symptom)
+}
+
 func TestALoanOfTheSixthLevelEndsAtTheSeventh(t *testing.T) {
 	c := newCitiesAt(t, level.Sixth)
 	d, run := c.lend("INCR", "{a}", ";", "SET", "{b}", "v", "PX", "5000")
@@ -45,8 +79,8 @@ func TestALoanOfTheSixthLevelEndsAtTheSeventh(t *testing.T) {
 	c.giveBack(d, outcome)
 	c.b.want("5000", "PTTL", "{b}")
 
-	c.slowly(1000, 1000, "PEXPIRE {b} 9000") // its home is still at the sixth
-	c.b.want("7000", "PTTL", "{b}")
+	c.slowly(1000, 1000, "PEXPIRE {b} 9000") // its home is still at the sixth, and so does not say that the TTL is a constant
+	c.b.want("9000", "PTTL", "{b}")
 }
 
 // H1106. No sweep runs after the loan begins, or after it ends.

@@ -90,7 +90,7 @@ type storedLoan struct {
 	mortal []string
 }
 
-// lentAt returns the reading of the slot's TTL clock at the Lend, from which all of the deal's TTLs for that slot count. They
+// lentAt returns the reading of the slot's TTL clock at the Lend, from which the TTLs that come back FromLend count. They
 // so run on however late the Return comes. The first key has it in the place of a deadline. It is zero below the seventh level.
 func (l *storedLoan) lentAt() int64 {
 	if len(l.copies) == 0 {
@@ -283,6 +283,10 @@ func runDeal(x *execution, id LoanID, args [][]byte) error {
 		return errLent
 	}
 	if len(outcome.copies) > 0 {
+		fromLend := x.machine.level >= level.Seventh && hasConstantTTLs(command.Body)
+		for i, c := range outcome.copies {
+			outcome.copies[i].FromLend = fromLend && keyspace.IsCounted(c.Deadline)
+		}
 		x.edit = appendCopies(appendLoanHeader(x.edit[:0], ID{}, id.Slot), outcome.copies...)
 		x.storeLoan(&outcome, x.edit)
 	}
@@ -342,8 +346,11 @@ func takeBack(x *execution, id LoanID, args [][]byte) error {
 			spent = x.Meter.Spent()
 		}
 	}
-	start := cmp.Or(l.lentAt(), x.StartIn(int(x.slot)))
 	for _, c := range changed {
+		start := x.StartIn(int(x.slot))
+		if c.FromLend {
+			start = cmp.Or(l.lentAt(), start)
+		}
 		x.TakeBack(c, start, isSeventh)
 		if extend(); x.machine.changed != nil {
 			x.machine.changed(keyspace.Hash(c.Key))

@@ -16,12 +16,14 @@ const MaxCopy = 64 << 10
 type Copy struct {
 	Key, Value []byte
 	Kind       Kind
-	// Deadline is a date, or else Counted from the Lend, since each group has a TTL clock of its own.
+	// Deadline is a date, or else Counted as the time left, since each group has a TTL clock of its own.
 	Deadline int64
 	// Withheld marks a lender's copy that has only the kind. KeepsDeadline marks one that comes back with the deadline that it left with.
 	Withheld, KeepsDeadline bool
 	// WasLive marks one that comes back, and was there when it left.
 	WasLive bool
+	// FromLend marks one that comes back with a TTL that may count from the Lend. Any other counts from the Return.
+	FromLend bool
 }
 
 // isWhole reports whether the record is all that there is of its key, and small. Streams and fields' TTLs depend on their group's clocks.
