@@ -290,3 +290,50 @@ func TestTheOtherGroupsCanBeRewoundWhileOneHasNoLeader(t *testing.T) {
 	}
 	knownbug.Expect(t, "H1158", symptom)
 }
+
+// corrected has dates that are ahead of right clocks.
+func corrected(milli int64) func(*Answer) {
+	return func(a *Answer) { ahead(milli)(a); behind(milli)(a) }
+}
+
+// Added groups, whose dates were never ahead, can outnumber the others. The time is then by dates again, but has not changed.
+func TestRightClocksAreNotTakenForSlowOnesWhenTheDatesTakeOver(t *testing.T) {
+	const jump = 20_000
+	s := newStage(t)
+	s.run(5, nil)
+	s.run(10, ahead(jump))
+	s.run(24, corrected(jump))
+	s.run(4, nil)
+	s.expect(31500, "32000 within 506ms")
+	s.expect(42500, "42500 within 30ms")
+}
+
+func TestTheTimesBetweenTwoJumpsAheadAreRefusedWhileTheSecondStands(t *testing.T) {
+	const jump = 20_000
+	for _, steps := range []int64{1, 2} {
+		s := newStage(t)
+		s.run(5, nil)
+		s.run(5, ahead(jump/steps))
+		s.run(5, ahead(jump))
+		s.run(24, corrected(jump))
+		s.run(4, ahead(jump))
+		s.expect(4500, "4500 within 30ms")
+		s.expect(33500, "has a hole there")
+		if steps == 1 {
+			s.expectTimes(0, 3033, 6000, 56000, 64000)
+			s.run(4, corrected(jump))
+			s.expect(34000, "34000 within 6ms")
+		}
+	}
+}
+
+func TestClocksThatAreBehindTwiceCostNoTimeBetween(t *testing.T) {
+	s := newStage(t)
+	for range 2 {
+		s.run(19, nil)
+		s.run(4, behind(10_000))
+	}
+	s.run(4, nil)
+	s.expect(12500, "12500 within 30ms")
+	s.expect(36500, "36500 within 30ms")
+}

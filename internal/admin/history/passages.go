@@ -14,6 +14,8 @@ type passage struct {
 	first, last uint64 // its segments
 	// doubtedUntil is the last of its times that another stretch had too, if nothing shows which of the two was right.
 	doubtedUntil int64
+	// isRefused says that its clocks may have been right or wrong. So its times are taken from no stretch at all.
+	isRefused bool
 }
 
 // stretch has the first and the last point of a Stretch.
@@ -41,6 +43,29 @@ func (d Dir) stretches(first, last uint64) (all []stretch) {
 	return all
 }
 
+// isStillAhead reports whether the dates were too far ahead of the wall clocks at one point to have waited for them by another.
+func isStillAhead(p, next Point) bool {
+	return p.ByWalls && p.Ahead-driftIn(next.Ended-p.Began) > looseMilli
+}
+
+// hasLeapt reports whether the time leapt ahead between two points. A follower that restarted saw no leap, but may show one to the dates.
+func hasLeapt(p, next Point) bool {
+	return next.Stretch.Leapt || !next.ByWalls && isStillAhead(p, next) && next.Ended >= p.Began+p.Ahead
+}
+
+// leapsOfDates is the most that the dates were seen to gain in some stretches, since they last waited for the wall clocks.
+func leapsOfDates(all []stretch) (gained int64) {
+	for i := 1; i < len(all); i++ {
+		p, next := all[i-1].closing, all[i].opening
+		if next.Stretch.Leapt && (!p.ByWalls || gained > 0) {
+			gained += next.Ended - p.Began
+		} else if p.ByWalls && !next.ByWalls && !isStillAhead(p, next) {
+			gained = 0
+		}
+	}
+	return gained
+}
+
 // wereRight drops the stretches that are known to be wrong. It goes backwards, since only one that stands can show that of another.
 func wereRight(all []stretch) (right []stretch) {
 	for i, s := range slices.Backward(all) {
@@ -56,7 +81,12 @@ func wereRight(all []stretch) (right []stretch) {
 		}
 		// Dates that are ahead of right clocks wait for them only by running slow. So clocks that reach them sooner were behind.
 		isTooSoon := next.Stretch.Leapt || driftIn(next.Began-s.opening.Began) < -gained
-		wasBehind := s.closing.ByWalls && !next.ByWalls && isTooSoon
+		// But the time also goes over to dates, with no leap, once most groups are new ones, whose dates were never ahead.
+		reachesDates := next.Stretch.Leapt || !isStillAhead(s.closing, next) || hasLeapt(s.closing, next) && !next.ClocksDiffer
+		wasBehind := s.closing.ByWalls && !next.ByWalls && isTooSoon && reachesDates
+		if wasBehind && leapsOfDates(all[:i]) >= max(1, s.closing.Ahead-looseMilli) { // or the dates were wrong, and the fault is back
+			wasBehind, s.isRefused = false, true
+		}
 		beganWithLeap := s.opening.Stretch.Leapt || i > 0 && all[i-1].closing.ByWalls && !s.opening.ByWalls
 		wasAhead := beganWithLeap && lost > 0 && gained >= lost
 		if !wasBehind && !wasAhead {
@@ -79,7 +109,7 @@ func (d Dir) passages(first, last uint64) (all []passage) {
 				// corrected as soon as the earlier had truly ended, and a little before any point showed it.
 				wasAhead := s.opening.Ahead + driftIn(s.opening.Began-reached+s.opening.Ahead)
 				s.From = min(s.opening.Began-maxLateMilli, reached+1-wasAhead)
-				if hasCaughtUp := i+1 < len(right) && !right[i+1].opening.ByWalls; s.closing.ByWalls && !hasCaughtUp {
+				if hasCaughtUp := i+1 < len(right) && !right[i+1].opening.ByWalls && !isStillAhead(s.closing, right[i+1].opening); s.closing.ByWalls && !hasCaughtUp {
 					s.doubtedUntil = reached
 				}
 			}
@@ -89,5 +119,5 @@ func (d Dir) passages(first, last uint64) (all []passage) {
 		}
 		all = slices.DeleteFunc(append(all, s.passage), func(p passage) bool { return p.From > p.To })
 	}
-	return all
+	return slices.DeleteFunc(all, func(p passage) bool { return p.isRefused })
 }
