@@ -18,6 +18,10 @@ The 5 s before a correction are given the first state after it. A stretch that t
 
 **Cost.** If clocks were wrong in an absence of the follower, the whole absence is refused but for its last 5 s.
 
+**A fault in this fix,** found before any release by a tester, which was a model. Two small corrections of the clocks took all the time between them out of a history.
+Any stretch that followed one by the wall clocks counted as having begun with a leap, even where the dates had merely caught up. The second between two points then passed for its gain.
+Now it counts so only if the dates were still over a second ahead, and the time went on to them. The tests are `TestTwoSmallCorrectionsCostNoTimeBetweenThem` and `TestAJumpThatComesBackAsTheFollowerRestartsGivesNoTimes`.
+
 **What is left.** A time at which most clocks were ahead can still give too early a state, if the follower did not see the jump or it was under a second. The manual asks for right clocks at the time.
 And a term of a few entries within one second shows no pace, if its nodes have rebooted and so forgotten the jump.
 

@@ -337,3 +337,24 @@ func TestClocksThatAreBehindTwiceCostNoTimeBetween(t *testing.T) {
 	s.expect(12500, "12500 within 30ms")
 	s.expect(36500, "36500 within 30ms")
 }
+
+func TestTwoSmallCorrectionsCostNoTimeBetweenThem(t *testing.T) {
+	s := newStage(t)
+	s.run(5, corrected(20))
+	s.run(20, nil)
+	for drift := range int64(4) {
+		s.run(3, ahead(400*(drift+1)))
+	}
+	s.run(4, corrected(1600))
+	s.expect(15500, "15500 within 30ms")
+}
+
+func TestAJumpThatComesBackAsTheFollowerRestartsGivesNoTimes(t *testing.T) {
+	const jump = 20_000
+	s := newStage(t)
+	s.run(5, corrected(jump))
+	s.Recorder = NewRecorder(s.Header, &cluster.Config{Groups: 1, IDRetention: time.Minute})
+	s.run(30, ahead(jump))
+	s.run(4, corrected(jump))
+	s.expect(29500, "some clocks were wrong")
+}

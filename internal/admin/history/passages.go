@@ -87,7 +87,7 @@ func wereRight(all []stretch) (right []stretch) {
 		if wasBehind && leapsOfDates(all[:i]) >= max(1, s.closing.Ahead-looseMilli) { // or the dates were wrong, and the fault is back
 			wasBehind, s.isRefused = false, true
 		}
-		beganWithLeap := s.opening.Stretch.Leapt || i > 0 && all[i-1].closing.ByWalls && !s.opening.ByWalls
+		beganWithLeap := s.opening.Stretch.Leapt || i > 0 && hasLeapt(all[i-1].closing, s.opening)
 		wasAhead := beganWithLeap && lost > 0 && gained >= lost
 		if !wasBehind && !wasAhead {
 			right = slices.Insert(right, 0, s)
