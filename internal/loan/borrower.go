@@ -58,7 +58,11 @@ type command struct {
 func (b *Borrower) Submit(req kv.Request, client Client) {
 	c := &command{Borrower: b, client: client, deal: kv.NewDeal(req), home: req.Slot, write: req.Write, once: req.Once}
 	if refusal := c.deal.Refusal(); refusal != nil {
-		client.Answer(refusal, Answered)
+		if refuse := func() { client.Answer(refusal, Answered) }; c.once {
+			c.probe(refuse) // a node of 0.5.0 may have run a copy
+		} else {
+			refuse()
+		}
 		return
 	}
 	c.lenders, c.deal.Age = c.deal.Lenders(), b.node.NewID(c.home)

@@ -9,7 +9,7 @@
 **Cause.** The deadline was counted on the clock of the home's slot, and judged by the clock that the hash's own slot would have had in the home's group. By that one every field had expired, so the copy was removed.
 Only a copy that is stored is checked for being fit to give back.
 
-**Fix.** From level 7, saving a copy that has a field with a TTL refuses the command, before any clock is asked. At every level, the client's node refuses a transaction that names such a command with a positive TTL, and borrows nothing.
+**Fix.** From level 7, saving a copy that has a field with a TTL refuses the command, before any clock is asked. At every level, the client's node refuses a transaction that names such a command with a positive TTL, and borrows nothing. It [looks up a `ONCE` ID first](H1122-a-repeat-is-refused-before-its-id-is-read.md).
 
 | Option | Objection |
 | --- | --- |

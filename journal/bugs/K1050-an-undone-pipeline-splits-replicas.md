@@ -20,7 +20,7 @@ Only replicas that had tried the entry from memory, and whose slice had spare ro
 
 **Cost.** A copy of at most 16 runs for each ID that is refused, and savepoints of some 300 bytes. We ran `BenchmarkApply` against 0.5.0 twelve times in turn, on a busy machine, with this and the other fixes of that day.
 The median `GET` took 451 ns against 358, and `SET` with `EX` 915 against 834. The four other writes were within 5%, and nothing gained an allocation. Single runs varied by more than those differences.
-The fix needs no level, since replicas of 0.5.0 already differ among themselves in this case.
+The fix has no level. After a miss, replicas of 0.5.0 already differ among themselves. After a postponed batch they can all agree, which we had overlooked, and this release then differs from them ([K1121](K1121-a-postponed-pipeline-differs-from-the-last-release.md)).
 
 **Recovery.** The sides differ only in those runs, and hold the same keys. We split three clusters of five real nodes of 0.5.0, two of them until a group answered nobody. We ran its `keep` with a node drawn at random, and then rolled to this fix. All copies agreed, with every write, and further such pipelines opened no dispute.
 
