@@ -88,7 +88,7 @@ It leaves out the reports' trifles and leads, and what later testers found.
 | 3 | A late request of a killed backup spoils the finished one | [O1211](bugs/O1211-a-late-put-spoils-a-backup.md) | fixed |
 | 4 | `rewind` slows down with the square of the log if scripts list a hash | [O1219](bugs/O1219-a-rewind-is-quadratic.md) | fixed |
 | 5 | A backup never ends on a slow line to the store, and blames a node | [O1209](bugs/O1209-a-slow-line-to-the-store.md) | fixed |
-| 6 | An added group takes a whole outage out of the history, with no warning | [H1156](bugs/H1156-an-added-group-takes-an-outage-out-of-a-history.md) | fixed |
+| 6 | An added group takes a whole outage out of the history, with no warning | [H1156](bugs/H1156-an-added-group-takes-an-outage-out-of-a-history.md) | partly fixed |
 | 7 | `rewind` and `restore-tags` never end once their scratch directory is full | [O1218](bugs/O1218-a-full-scratch-hangs.md) | fixed |
 | 8 | While some groups are at level 5 and some at 6, scripts that publish are refused | [O1410](bugs/O1410-a-half-finalized-cluster-refuses-scripts.md) | open |
 | 9 | No large group can be saved in a store that wants equal parts | [O1208](bugs/O1208-parts-of-unequal-sizes.md) | fixed |
@@ -97,13 +97,13 @@ It leaves out the reports' trifles and leads, and what later testers found.
 
 | Find | What happens | Bug | State |
 | --- | --- | --- | --- |
-| 1 | After one group's accepted loss, a rewind drops what a healthy group wrote in the outage | [H1151](bugs/H1151-a-rewind-goes-back-to-anothers-loss.md) | fixed |
+| 1 | After one group's accepted loss, a rewind drops what a healthy group wrote in the outage | [H1151](bugs/H1151-a-rewind-goes-back-to-anothers-loss.md) | partly fixed |
 | 2 | A rewind into the end of a long hole gives the state from after a loss | [H1152](bugs/H1152-a-rewind-steps-out-of-a-long-hole.md) | fixed |
 | 3 | After some restores no relative TTL ever ends | [K1051](bugs/K1051-ttls-stand-still-after-a-restore.md) | fixed |
 | 3 | A restore counts too little time since a backup that was taken while a clock was ahead | [K1056](bugs/K1056-a-restore-counts-too-little-time.md) | open |
 | 4 | After an accepted loss, a watched `EXEC` overwrites a later write | [K1053](bugs/K1053-watch-misses-a-write-after-a-loss.md) | fixed |
 | 5 | A rewind gives a moment 30 s too late, after every clock had stepped back | [H1153](bugs/H1153-a-rewind-takes-a-time-from-slow-clocks.md) | fixed |
-| 6 | A rewind lacks writes after a believed jump of the clocks | [H1154](bugs/H1154-a-rewind-believes-dates-that-were-ahead.md) | fixed |
+| 6 | A rewind lacks writes after a believed jump of the clocks | [H1154](bugs/H1154-a-rewind-believes-dates-that-were-ahead.md) | partly fixed |
 | 7 | `vouch --accept-loss` never ends the wait, if the surviving disk missed a replacement | [C1411](bugs/C1411-an-accepted-loss-never-ends-after-a-replacement.md) | open |
 | 8 | `restore-groups` gives a group up while a running node has its writes | [O1205](bugs/O1205-restore-groups-overlooks-a-kept-replica.md) | fixed |
 | 9 | `verify` and the history's age claim times that `rewind` refuses | [H1155](bugs/H1155-verify-and-the-age-differ-from-rewind.md) | fixed |
@@ -133,11 +133,11 @@ It leaves out the reports' trifles and leads, and what later testers found.
 | Find | What happens | Bug | State |
 | --- | --- | --- | --- |
 | J1 | Under a `rate`, BullMQ fails finished jobs, socket.io exits, and writes pass refused ones | [A1006](bugs/A1006-a-rate-refuses-before-it-knows-the-command.md) | fixed |
-| J2 | A change of leader while the follower is away makes a hole in the history | [H1157](bugs/H1157-a-new-leader-drops-the-followers-log.md) | fixed |
+| J2 | A change of leader while the follower is away makes a hole in the history | [H1157](bugs/H1157-a-new-leader-drops-the-followers-log.md) | partly fixed |
 | J3 | While one group has no leader, no later time can be rewound to | [H1158](bugs/H1158-one-leaderless-group-stops-a-history.md) | open |
 | J4 | `verify` and the history's age claim times that `rewind` refuses | [H1155](bugs/H1155-verify-and-the-age-differ-from-rewind.md) | fixed |
 | J4 | `rewind --to latest` is refused if the history ends in a hole | [H920](bugs/H920-latest-is-refused-in-a-hole.md) | never released |
-| J5 | A rewind lacks writes after a believed jump of the clocks | [H1154](bugs/H1154-a-rewind-believes-dates-that-were-ahead.md) | fixed |
+| J5 | A rewind lacks writes after a believed jump of the clocks | [H1154](bugs/H1154-a-rewind-believes-dates-that-were-ahead.md) | partly fixed |
 | J5 | A rewind gives a moment 30 s too late, after every clock had stepped back | [H1153](bugs/H1153-a-rewind-takes-a-time-from-slow-clocks.md) | fixed |
 | J6 | A restore counts too little time since a backup that was taken while a clock was ahead | [K1056](bugs/K1056-a-restore-counts-too-little-time.md) | open |
 | J6 | After fast clocks are corrected across a restart, a group's time stands still | [A266](bugs/A266-a-groups-time-stands-still.md) | partly fixed |

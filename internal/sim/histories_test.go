@@ -21,6 +21,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/history"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -134,6 +135,17 @@ func TestTheLogIsHeldForAFollowerThatIsAway(t *testing.T) {
 
 // The follower tells the other replicas how far it has come, so whichever leads next goes on holding the log.
 func TestTheLogIsHeldThroughAFailoverWhileTheFollowerIsAway(t *testing.T) {
+	if err := failOverInAnAbsence(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheLogIsHeldByALeaderThatRestartedWhileTheFollowerWasAway(t *testing.T) {
+	knownbug.Expect(t, "H1157", failOverInAnAbsence(t, true))
+}
+
+// failOverInAnAbsence changes the leader while the follower is away, and reports whether the log broke off. The other voters may restart first.
+func failOverInAnAbsence(t *testing.T, restarts bool) error {
 	c := New(Options{Seed: 1, TailBytes: 1 << 20, ArchiveBytes: 64 << 20})
 	c.ExpectRecovery(SettleWithin)
 	f := startFollowing(c, t.TempDir())
@@ -145,6 +157,14 @@ func TestTheLogIsHeldThroughAFailoverWhileTheFollowerIsAway(t *testing.T) {
 	}
 	c.Run(5 * time.Second)
 	f.awayUntil = c.Now() + 30*time.Second
+	for _, n := range voters(c, 0) {
+		if restarts && n != c.Leader(0) {
+			n.Stop()
+			c.Run(time.Second)
+			n.Start()
+			c.Run(time.Second)
+		}
+	}
 	for i := range 200 {
 		if leader := c.Leader(0); leader != nil && i == 100 {
 			leader.Do(func(h *core.Core) { _ = h.Replicas.MoveLeader(0, 0) })
@@ -153,9 +173,13 @@ func TestTheLogIsHeldThroughAFailoverWhileTheFollowerIsAway(t *testing.T) {
 		c.Run(100 * time.Millisecond)
 	}
 	c.Run(20 * time.Second)
-	if f.stopped = true; f.recorder.Tracks[0].Run != run || c.Leader(0).archivedBytes() > 0 || c.Err() != nil {
-		t.Errorf("the log broke off, or the leader has kept %d bytes in its archive: %v", c.Leader(0).archivedBytes(), c.Err())
+	if f.stopped = true; c.Leader(0).archivedBytes() > 0 || c.Err() != nil {
+		t.Errorf("the leader has kept %d bytes in its archive: %v", c.Leader(0).archivedBytes(), c.Err())
 	}
+	if f.recorder.Tracks[0].Run != run {
+		return errors.New("the log broke off")
+	}
+	return nil
 }
 
 // startPairs has clients that each set two accounts of their own to opposite sums, without a break. So some are always half done.

@@ -1,6 +1,6 @@
 # H1151. After one group's accepted loss, a rewind drops what a healthy group wrote in the outage
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Found by** a tester, which was a model.
 
@@ -16,3 +16,4 @@ From level 7 on the group also logs a leap of its versions, and the judge refuse
 **What is left.** Below level 7, only that leader's process knows of the loss. If the follower never hears from it, and the lost entries had no step that another group acted on, a rewind into the outage lacks just the writes whose loss was accepted.
 
 **Test.** `TestALogThatBreaksOffLeavesAHole` and `TestTheJudgeListsOnlyWhatTheLogsProve` in `internal/admin/history`, and `TestEveryListedTimeRewindsToTheRecordAndNoOtherDoes` in `internal/sim`.
+What is left has no test. It is known from the code, and has not been staged.

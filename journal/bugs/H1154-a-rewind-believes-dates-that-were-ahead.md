@@ -1,6 +1,6 @@
 # H1154. A rewind lacks writes after a believed jump of the clocks
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Found by** a tester, which was a model. [H910](H910-rewind-follows-a-date-that-is-ahead.md) had left the second form open.
 
@@ -24,5 +24,8 @@ Now it counts so only if the dates were still over a second ahead, and the time 
 
 **What is left.** A time at which most clocks were ahead can still give too early a state, if the follower did not see the jump or it was under a second. The manual asks for right clocks at the time.
 And a term of a few entries within one second shows no pace, if its nodes have rebooted and so forgotten the jump.
+If the follower did not see a jump, and it comes back before the dates have caught up, the right clocks between are taken for slow ones. A rewind to their times then lacks up to the jump's worth of writes.
+By the code, a stretch that began with a right step forward is still refused whole if it ends in a smaller step back of over a second. That has not been staged.
 
 **Test.** `TestDatesThatWereAheadWhileTheFollowerWasAwayAreNotBelieved`, `TestTheTimesOfAJumpAheadAreRefused` and `TestTheSecondOfACorrectionLacksNoWrite` in `internal/admin/history`, and the simulator's check.
+`TestARewindLacksNoWriteAfterAJumpThatTheFollowerDidNotSee` is marked, and shows the writes that a rewind can still lack.

@@ -1,6 +1,6 @@
 # H1156. An added group takes a whole outage out of the history, with no warning
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Found by** a tester, which was a model.
 
@@ -13,3 +13,4 @@
 **What is left.** The history has no log of the new group until the follower has copied it. So the times from that release to the copy are a hole, unless that is within 5 s. The manual names this cause.
 
 **Test.** `TestTheJudgeListsOnlyWhatTheLogsProve` and `TestTheFollowerReachesWhatARewindDoes` in `internal/admin/history`.
+`TestAGroupThatHasSlotsLongBeforeItsFirstCopyLeavesNoHole` is marked, and shows what is left.

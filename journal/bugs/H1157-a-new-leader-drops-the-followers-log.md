@@ -1,6 +1,6 @@
 # H1157. A change of leader while the follower is away makes a hole in the history
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Found by** a model that read the journal, which admitted it.
 
@@ -17,3 +17,4 @@
 **What is left.** A node that restarts while the follower is away forgets the hold, and so does not keep the log if it is elected. The follower warns of that hole.
 
 **Test.** `TestTheLogIsHeldThroughAFailoverWhileTheFollowerIsAway` in `internal/sim`, and `TestAHistoryOutlastsAChangeOfLeaderInItsAbsence` in `test/operations`.
+`TestTheLogIsHeldByALeaderThatRestartedWhileTheFollowerWasAway` in `internal/sim` is marked, and shows what is left.

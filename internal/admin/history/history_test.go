@@ -110,15 +110,20 @@ func (s *stage) copy() (path string) {
 	return s.dir.CopyPath(0, made)
 }
 
-// expect rewinds to some milliseconds since the epoch. Want is the time of the last write and the uncertainty, or a part of the refusal.
-func (s *stage) expect(to int64, want string) {
-	s.Helper()
-	var got string
+// rewind goes to some milliseconds since the epoch, and returns the time of the last write that the result holds.
+func (s *stage) rewind(to int64) (got string, made *Rewound, err error) {
 	say := func(format string, args ...any) { s.said += fmt.Sprintf(format, args...) }
-	made, err := Rewinding{From: s.dir, To: epoch + to, Scratch: s.TempDir(), Parallel: 1, Say: say, Save: func(data *storage.Scratch) error {
+	made, err = Rewinding{From: s.dir, To: epoch + to, Scratch: s.TempDir(), Parallel: 1, Say: say, Save: func(data *storage.Scratch) error {
 		start, end := keyspace.RecordsOf(cluster.Slot([]byte("now")))
 		return data.Scan(start, end, func(key, value []byte) bool { got = string(keyspace.Inspect(key, value).Value); return true })
 	}}.Run(s.Context())
+	return got, made, err
+}
+
+// expect rewinds to some milliseconds since the epoch. Want is the time of the last write and the uncertainty, or a part of the refusal.
+func (s *stage) expect(to int64, want string) {
+	s.Helper()
+	got, made, err := s.rewind(to)
 	if err != nil && !strings.Contains(err.Error(), want) || err == nil && fmt.Sprint(got, " within ", made.Uncertainty) != want {
 		s.Errorf("a rewind to %d gave %q, %+v, %v; want %q", to, got, made, err, want)
 	}
