@@ -10,7 +10,7 @@ Level 7 was opened first, with the fix of [A919](bugs/A919-a-made-up-command-get
 | --- | --- | --- |
 | A request's slots and keys were worked out in several ways | One function derives them from the body. One watched form is refused. | [one-home](one-home.md) |
 | Steps were admitted one by one, and a deal never | Only half: no limit stops a step that ends a loan. A deal is still not admitted as a whole. | [loans](loans.md), [H1405](bugs/H1405-commands-across-slots-collapse.md) |
-| Nobody owned a lent key's time | The loan stores its slot's reading. We rejected the review's conversion by the home, which changes three formats. | [H1105](bugs/H1105-a-lent-keys-ttl-stands-still.md) |
+| Nobody owned a lent key's time | The loan stores its slot's reading, which serves only for TTLs that the client gave. We rejected the review's conversion by the home, which changes three formats. | [H1105](bugs/H1105-a-lent-keys-ttl-stands-still.md) |
 | Undo copied a struct that shared memory | One savepoint, and assertions in every test build | [self-checks](self-checks.md) |
 | The gateway refused before it knew the command | It prepares first, and one rule refuses a pipeline's followers. | [A1006](bugs/A1006-a-rate-refuses-before-it-knows-the-command.md), [A1008](bugs/A1008-writes-pass-refusals.md) |
 | The tools took what they did not know for fine | A rewind checks its own cut. We rejected restarting the follower after a minute, which would kill long first copies. | [history](history.md), [uploads](uploads.md), [a-follower-that-recovers](a-follower-that-recovers.md) |
@@ -27,8 +27,9 @@ Level 7 was opened first, with the fix of [A919](bugs/A919-a-made-up-command-get
 | The fixes of the gateway | fixed | 4 | One refusal failed a stream of `MSET`s for 14 s |
 | The fixes of the state machine and of loans | fixed | 3 | A lease that a script moved across slots ended early |
 | The fixes of the tools | fixed | 4 | A rewind preferred the wrong clocks, and said "done" |
+| The mends of those | fixed | 1 | [H1263](bugs/H1263-gt-misjudges-a-lent-keys-deadline.md), which 0.5.0 has too |
 
-**Ten of the last eleven finds were made by that day's fixes,** and two of those were wrong answers. Both of the two came from a rule that guessed which of two clocks to believe. Each mend is in the file of the fix that it mends.
+**Ten of the eleven finds of the first three testers of fixes were made by that day's fixes.** The two worst both concern clocks. Each mend is in the file of the fix that it mends.
 
 The first tester recorded 10.1 million requests under kills, pauses, cuts, wrong clocks, TLS and cold data, and its checker found no loss. All seven of its finds came from reading the code. It judged neither overload nor most promises of availability.
 On the fixed code, 385,000 attempts under faults passed the same checker, over half of them through an upgrade and `finalize`. A cluster with a follower rolled on, back and on again, and was finalized, with its history unbroken.
@@ -65,6 +66,7 @@ They ran on `b000eee8`, on four cores, beside other work.
 ## What is left
 
 - A deal must be admitted as a whole, or overload across slots sustains itself (H1405, H1406, H1401).
+- A lent key's time still has two origins for scripts and conditions (H1105, H1263). A rewind can still lack writes after clock jumps or a loss that its follower missed (H1151, H1154).
 - Nothing over 2 GB has been rewound.
 - The mutants have not been run as a whole since these fixes. Several new ones were only applied by hand.
 - One test became laxer: [L8 is now marked](test-changes.md#the-overloaded-line-that-loses-30-is-marked-as-l8) where it fails as often as in 0.5.0.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -124,4 +125,17 @@ func TestALoanOfTheSixthLevelLeavesAnUntouchedTTLRunning(t *testing.T) {
 	c.want("OK", "SET", "{b}", "1", "PX", "4000")
 	c.slowly(1000, 2000, "INCR {b}")
 	c.b.want("1000", "PTTL", "{b}")
+}
+
+// The Run comes a second after the Lend, and the date is half a second past the key's deadline.
+func TestALentKeyIsRenewedToALaterDate(t *testing.T) {
+	c := newCities(t)
+	c.want("OK", "SET", "{b}", "v", "PX", "4000")
+	date := c.b.now + 4500
+	c.slowly(1000, 0, fmt.Sprint("PEXPIREAT {b} ", date, " GT"))
+	var symptom error
+	if c.pass(date - 100 - c.b.now); c.b.do("EXISTS", "{b}") == "0" {
+		symptom = errors.New("the key ended before the date")
+	}
+	knownbug.Expect(t, "H1263", symptom)
 }

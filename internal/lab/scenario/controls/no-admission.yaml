@@ -3,7 +3,7 @@
   old: "g.shed(route)\n\t\treturn"
   new: ""
 - file: internal/core/origin.go
-  old: "if o.limits.IsFull(req.User) {"
+  old: "if o.limits.IsFull(req.User) && !req.FinishesAdmittedWork() {"
   new: "if false {"
 - {file: internal/node/inbox.go, old: "len(next.calls) < maxQueuedCalls", new: "true"}
 - {file: internal/gateway/poller.go, old: "w.until = w.now + passTime", new: "w.until = w.now + time.Hour"}
