@@ -5,7 +5,7 @@
 - file: internal/core/origin.go
   old: "if o.limits.IsFull(req.User) && !req.FinishesAdmittedWork() {"
   new: "if false {"
-- {file: internal/node/inbox.go, old: "len(next.calls) < maxQueuedCalls", new: "true"}
+- {file: internal/node/inbox.go, old: "len(next.calls)-n.inbox.looks >= maxQueuedCalls", new: "false"}
 - {file: internal/gateway/poller.go, old: "w.until = w.now + passTime", new: "w.until = w.now + time.Hour"}
 - {file: internal/gateway/poller.go, old: "max(1, runtime.GOMAXPROCS(0)/2)", new: "runtime.GOMAXPROCS(0)<<20"}
 - {file: internal/gateway/acceptqueue.go, old: "if p.room() == 0 {", new: "if false {"}
