@@ -27,7 +27,7 @@ Level 7 was opened first, with the fix of [A919](bugs/A919-a-made-up-command-get
 | The fixes of the gateway | fixed | 4 | One refusal failed a stream of `MSET`s for 14 s |
 | The fixes of the state machine and of loans | fixed | 3 | A lease that a script moved across slots ended early |
 | The fixes of the tools | fixed | 4 | A rewind preferred the wrong clocks, and said "done" |
-| The mends of those | fixed | 1 | [H1263](bugs/H1263-gt-misjudges-a-lent-keys-deadline.md), which 0.5.0 has too |
+| The mends of those | fixed | 2 | [H1263](bugs/H1263-gt-misjudges-a-lent-keys-deadline.md), which 0.5.0 has too, and a like case that a mend had missed. No tester has tried the fix of that. |
 
 **Ten of the eleven finds of the first three testers of fixes were made by that day's fixes.** The two worst both concern clocks. Each mend is in the file of the fix that it mends.
 
@@ -66,10 +66,11 @@ They ran on `b000eee8`, on four cores, beside other work.
 ## What is left
 
 - A deal must be admitted as a whole, or overload across slots sustains itself (H1405, H1406, H1401).
-- A lent key's time still has two origins for scripts and conditions (H1105, H1263). A rewind can still lack writes after clock jumps or a loss that its follower missed (H1151, H1154).
+- A lent key's time still has two origins for scripts and conditions (H1105, H1263). A rewind can still lack writes after clock jumps or a loss that its follower missed (H1151, H1154). One form of that is new since 0.5.0.
 - Nothing over 2 GB has been rewound.
 - The mutants have not been run as a whole since these fixes. Several new ones were only applied by hand.
 - One test became laxer: [L8 is now marked](test-changes.md#the-overloaded-line-that-loses-30-is-marked-as-l8) where it fails as often as in 0.5.0.
+- Three excuses of the workload in variants are [too wide](test-changes.md#the-second-readings-of-the-fixes-of-050).
 - Beside 0.4.0, which can still share a cluster with this build, the promise check no longer runs.
 - [The known issues](../docs/known-issues.md) have every other find that is still open, most of them with a marked test.
 

@@ -124,7 +124,7 @@ func (r *Request) HasScript() bool {
 // was sent. One that depends on a clock at the Run would end early if it counted from the Lend. A script can compute such a TTL, and GT weighs one against a date.
 func hasConstantTTLs(body []byte) bool {
 	for c := range commandsIn(body) {
-		isExpire := string(c.name) == "expire" || string(c.name) == "pexpire"
+		isExpire := slices.Contains([]string{"expire", "pexpire", "expireat", "pexpireat"}, string(c.name))
 		if isScript(c.name) || isExpire && slices.ContainsFunc(c.args(nil), func(arg []byte) bool { return is(arg, "gt") }) {
 			return false
 		}

@@ -46,6 +46,7 @@ func TestATTLThatDependsOnTheRunNeverEndsEarly(t *testing.T) {
 		"EVAL redis.call('pexpire',KEYS[2],redis.call('pttl',KEYS[1])) 2 {a}lease {b}",
 		"EVAL (function(t)redis.call('pexpire',KEYS[1],ARGV[1]-t[1]*1000-math.floor(t[2]/1000))end)(redis.call('time')) 1 {b} DATE",
 		"PEXPIREAT {b} DATE ; PEXPIRE {b} 4001 gt",
+		"PEXPIRE {b} 4001 ; PEXPIREAT {b} DATE gt",
 	} {
 		c := newCities(t)
 		c.want("OK", "SET", "{a}lease", "1", "PX", "5000")

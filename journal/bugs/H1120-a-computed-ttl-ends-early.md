@@ -22,3 +22,5 @@ Reading the other commands gave one more case. `PEXPIRE` with `GT` weighs its TT
 **Cost.** A Run that changes a lent key looks through its commands once more. We did not time that.
 
 **Test.** `TestATTLThatDependsOnTheRunNeverEndsEarly` in `internal/kv`. All three cases failed without the fix.
+
+**A case that this fix missed.** A further tester showed the same with the two commands the other way round: a `PEXPIRE`, and then a `PEXPIREAT ... GT` that it makes lose. `GT` now counts in all four forms, and the test's fourth case failed first.

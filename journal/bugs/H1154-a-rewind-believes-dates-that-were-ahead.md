@@ -25,6 +25,8 @@ Now it counts so only if the dates were still over a second ahead, and the time 
 **What is left.** A time at which most clocks were ahead can still give too early a state, if the follower did not see the jump or it was under a second. The manual asks for right clocks at the time.
 And a term of a few entries within one second shows no pace, if its nodes have rebooted and so forgotten the jump.
 If the follower did not see a jump, and it comes back before the dates have caught up, the right clocks between are taken for slow ones. A rewind to their times then lacks up to the jump's worth of writes.
+**That case is a regression:** 0.5.0 rewinds such a history rightly, as a tester showed on real processes. It is the price of [H1153](H1153-a-rewind-takes-a-time-from-slow-clocks.md)'s fix, which we kept since that bug takes one wrong step and this one three.
+To try: refuse such a stretch's times whenever an earlier absence of the follower was long enough to hide the jump. To refuse them always would cost as much of a history as the clocks had stepped back.
 By the code, a stretch that began with a right step forward is still refused whole if it ends in a smaller step back of over a second. That has not been staged.
 
 **Test.** `TestDatesThatWereAheadWhileTheFollowerWasAwayAreNotBelieved`, `TestTheTimesOfAJumpAheadAreRefused` and `TestTheSecondOfACorrectionLacksNoWrite` in `internal/admin/history`, and the simulator's check.
